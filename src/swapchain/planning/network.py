@@ -160,7 +160,7 @@ class Network:
         # Whether sites may compete with different priorities.
         self.has_priorities = self.site_pairs > 1 and len({ask.priority for ask in asks}) != 1
         # The pairs, time and Werner values of circuits' rehearsals, which detours would otherwise repeat.
-        self.rehearsals: dict[tuple[bytes, int], tuple[int, int, float]] = {}
+        self.rehearsals: dict[tuple[bytes, int, int], tuple[int, int, float]] = {}
         self.crowds: dict[tuple[object, ...], tuple[float, float]] = {}  # what switches' rehearsals gave
 
     def on_tick(self, time: int) -> int:

@@ -3,7 +3,7 @@
 from math import ceil, log, log1p
 from typing import Final
 
-from swapchain.planning.circuits.choice import BATCH, MANY, Choice
+from swapchain.planning.circuits.choice import BATCH, Choice
 from swapchain.planning.circuits.route import CircuitRoute
 from swapchain.planning.circuits.soonest import UNLUCKY
 from swapchain.planning.need import Need
@@ -33,7 +33,6 @@ class PlanSet:
         self.plans = plans
         self.circuits: list[CircuitRoute] = []  # if there are any, they serve in place of the timetables
         self.circuits_from = NO_CIRCUITS  # for fewer pairs than this, the planner offers no circuits
-        self.batches_from = 1  # the same for pairs that are asked for in batches, if there is a `choice`
         self.choice: Choice | None = None
         self.by_circuit: PlanSet | None = None  # the offer for more
         self.reason = reason
@@ -62,16 +61,11 @@ class PlanSet:
         self._bound_note = bound_note(bound, min_fidelity)
 
     def fewest_for_circuits(self, size: int) -> int:
-        """For fewer pairs at once, in requests of this size, the planner offers no circuits."""
-        return self.circuits_from if size < BATCH or self.choice is None else self.batches_from
+        """For fewer pairs at once, in requests of this size, the planner offers no circuits.
 
-    def rule_out_circuits(self, size: int, below: int) -> None:
-        """So that a demand for which they have lost is not weighed again."""
-        below = max(self.fewest_for_circuits(size), below if below <= MANY else NO_CIRCUITS)
-        if size < BATCH:
-            self.circuits_from = below
-        else:
-            self.batches_from = below
+        Sites act on it, so it must not rise with what the `choice` has since been asked.
+        """
+        return self.circuits_from if size < BATCH or self.choice is None else 1
 
     def serves(self) -> bool:
         """Where circuits have to purify, there is no timetable."""

@@ -101,6 +101,11 @@ class Planner(Offers):
             self._slowed[key] = Planner(self.network.during(window).slowed(extra_delays), self)
         return self._slowed.get(key, self)
 
+    def is_like(self, other: "Planner") -> bool:
+        """Whether both plan for the same links. Whether they are one object depends on what other sites have asked."""
+        mine, theirs = self.network, other.network
+        return mine.window == theirs.window and mine.extra_delays == theirs.extra_delays
+
     def graded(self, src: int, dst: int, need: Need) -> Need:
         """The need, with its pairs' grade. Neither cost nor damage lowers that: only the lack of any confirmed plan."""
         if need.measure or need.confirmed or need.leased:
@@ -161,8 +166,8 @@ class Planner(Offers):
             return self.purified.offer(offer, offer, need, frozenset())
         if not network.greedy and not is_prescribed(network) and not self._pools(offer, need):
             if protocol.order in ORDERS:  # a researcher's own order makes timetables
-                offer.choice, offer.circuits_from = Choice(network, offer.plans[0]), 1
-                offer.rule_out_circuits(1, offer.choice.fewest(False))
+                offer.choice = Choice(network, offer.plans[0])
+                offer.circuits_from = offer.choice.fewest(False)
             return offer
         if src > dst:  # the sequencer books all circuits between two sites, so it decides for both
             theirs = self.offer(dst, src, need)
@@ -249,13 +254,9 @@ class Planner(Offers):
     ) -> list[CircuitRoute]:
         src, dst = offer.plans[0].table.nodes[0], offer.plans[0].table.nodes[-1]
         if src > dst:
-            theirs = self.offer(dst, src, need, pairs, size)
-            if not theirs.circuits:
-                offer.rule_out_circuits(size, theirs.fewest_for_circuits(size))
-            return theirs.circuits
+            return self.offer(dst, src, need, pairs, size).circuits
         wins = choice.circuit_wins(pairs, size >= BATCH, lambda: self._circuits(offer, need, frozenset()))
-        offer.rule_out_circuits(size, choice.fewest(size >= BATCH))
-        return choice.routes if wins else []
+        return choice.routes[size >= BATCH] if wins else []
 
     def _circuits(self, offer: PlanSet, need: Need, avoid: Avoid) -> list[CircuitRoute]:
         """Cheapest first, on the timetables' routes and on the quickest, which leaves segments most time to wait."""

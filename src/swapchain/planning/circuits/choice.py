@@ -56,12 +56,12 @@ def _next_step(pairs: int) -> int:
 class Choice:
     """For two sites and one need. Demands are tried in rising order, so no answer depends on what was asked before.
 
+    Single pairs and batches each have their own routes, since a rehearsal changes a route's figures.
     Bounds come first, and nothing is planned or rehearsed unless the answer depends on it.
     """
 
     def __init__(self, network: Network, plan: Plan) -> None:
         nodes, times = plan.table.nodes, memory_times(network, plan)
-        self.routes: list[CircuitRoute] = []
         self._network: Final = network
         self._plan: Final = plan
         tries = 1 / plan.chance if plan.chance else inf
@@ -78,7 +78,8 @@ class Choice:
         self._events: Final = events_for_a_race(network, nodes, False)
         # It rehearses wherever the formulas might be so many times off. A large network must trust them more.
         self._doubt: Final = max(_DOUBT * events_for_a_race(network, (), False) / MOST_EVENTS, 1.0)
-        # Both go by whether the demand comes in batches.
+        # The next three go by whether the demand comes in batches.
+        self.routes: Final[list[list[CircuitRoute]]] = [[], []]
         self._fewest: Final = [0, 0]  # or 0, until it is asked for
         self._wins: Final = [False, False]
         self._beyond: Final[
@@ -113,7 +114,7 @@ class Choice:
         gap = 1 / max(timetable_rate(self._network, self._plan), 1e-300)
         if not self._may_win(gap, demand):
             return False
-        self.routes = self.routes or find_routes()
+        self.routes[demand.in_batches] = self.routes[demand.in_batches] or find_routes()
         return self._wins_for(gap, demand)
 
     def _may_win(self, gap: float, demand: _Demand) -> bool:
@@ -124,7 +125,7 @@ class Choice:
         return self._network.for_key or time < self._by_timetable(self._doubt * gap, demand)
 
     def _wins_for(self, gap: float, demand: _Demand) -> bool:
-        for route in self.routes:
+        for route in self.routes[demand.in_batches]:
             if route.works and self._to_beat(route, demand, self._doubt) >= self._by_timetable(
                 self._doubt * gap, demand
             ):

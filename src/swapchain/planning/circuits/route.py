@@ -56,7 +56,7 @@ class CircuitRoute:
 
     def __init__(
         self, network: Network, path: Path, requirements: Requirements,
-        timely: Callable[[CircuitTiming], bool] | None = None, pooled: bool = False,
+        timely: Callable[[CircuitTiming], bool] | None = None, pooled: bool = False, switchable: bool = True,
     ) -> None:  # fmt: skip
         self.nodes: Final = path
         hops = circuit_hops(network, path)
@@ -74,7 +74,7 @@ class CircuitRoute:
             timings = [timing for timing in timings if timing.claim_delay] or timings
         if not requirements.within and crosses_a_switch(network, path) and not asks_to_pool(network, path):
             for timing in timings:
-                timing.switchable = True
+                timing.switchable = switchable
         if timely is not None:
             timings = [timing for timing in timings if timely(timing)] or timings
         fitting = [timing for timing in timings if timing.fits] or [
@@ -105,11 +105,10 @@ class CircuitRoute:
             pooled = CircuitRoute(timing.network, self.nodes, timing.requirements, None, True)
             if pooled.timing.claim_delay:
                 pooled.rehearse()
-            if pooled.timing.claim_delay and pooled.works:
-                self._pooled = pooled
-            else:
-                timing.switchable = False
-                self._plans.clear()
+            if not (pooled.timing.claim_delay and pooled.works):
+                pooled = CircuitRoute(timing.network, self.nodes, timing.requirements, None, False, False)
+                pooled.trust(self)
+            self._pooled = pooled
         return self._pooled or self
 
     def cost_per_utility(self) -> float:
@@ -210,7 +209,7 @@ class CircuitRoute:
 
     def _short_rehearsal(self, size: CircuitSize) -> tuple[int, int, float]:
         plan, known = CircuitPlan(self.nodes, size, size, 1), self.timing.network.rehearsals
-        key = plan.encoded_table, size.memories[0]
+        key = plan.encoded_table, size.memories[0], _breadth(size)
         if key not in known:
             if len(known) >= _MOST_KNOWN:
                 known.clear()

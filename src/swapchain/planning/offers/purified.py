@@ -19,6 +19,8 @@ from swapchain.planning.timetables.timing import Requirements
 _MOST_TRIALS: Final = 1000
 _SHORT_HOLD: Final = 1000  # the shortest that a site chooses by itself
 
+# Routes, their need, and the delays and hops of the sites' messages.
+_Question = tuple[tuple[Path, ...], Need, tuple[int, int], tuple[int, int]]
 # Two sites, their need, the delays and hops of their messages, and the slower links and stages of a scheme's route.
 _Retiming = tuple[int, int, Need, tuple[int, int], tuple[int, int], ExtraDelays, Window]
 
@@ -43,8 +45,8 @@ class PurifiedOffers:
         self._network: Final = reach.network
         self._nominal: Final = nominal
         # Loss looks like ever new damage, most of which leaves the same routes to rehearse.
-        self._trials: dict[tuple[tuple[Path, ...], Need, tuple[int, int], float], Trial | Shortfall] = {}
-        self._soonest_trials: dict[tuple[tuple[Path, ...], Need, tuple[int, int]], Trial | None] = {}
+        self._trials: dict[tuple[_Question, int, float], Trial | Shortfall] = {}
+        self._soonest_trials: dict[_Question, Trial | None] = {}
         self._known: Known = {} if nominal is None else nominal._known  # noqa: SLF001
         self._retimings: dict[_Retiming, Trial | None] = {} if nominal is None else nominal._retimings  # noqa: SLF001
 
@@ -98,7 +100,7 @@ class PurifiedOffers:
         )
         requirements = self._reach.requirements(src, dst, need, avoid, 0)
         paths = self._reach.possible(src, dst, requirements, avoid)
-        key = tuple(paths), need, requirements.messages
+        key = tuple(paths), need, requirements.messages, requirements.message_hops
         if key not in self._soonest_trials:
             if len(self._soonest_trials) >= _MOST_TRIALS:
                 self._soonest_trials.clear()
@@ -136,7 +138,8 @@ class PurifiedOffers:
         self, likely: list[Path], possible: list[Path], need: Need, requirements: Requirements, unpurified: float
     ) -> Trial | Shortfall:  # fmt: skip
         """A site plans for two grades and three holds before it refuses, so the easiest of those answers for all."""
-        key = tuple(likely + possible), need, requirements.messages, unpurified
+        question = tuple(likely + possible), need, requirements.messages, requirements.message_hops
+        key = question, len(likely), unpurified
         if key in self._trials:
             return self._trials[key]
         network, paths, trial = self._network, list(dict.fromkeys(likely + possible)), None

@@ -108,7 +108,7 @@ class CircuitRouteSet(RouteSet):
         """Timetables take over while all circuits rest or none fits, unless the scenario asks for circuits."""
         if (
             not self.fits
-            and self._planner is not self._delays.planner
+            and not self._planner.is_like(self._delays.planner)
             and (avoid := self._checked) is not None
         ):
             self._checked = None  # nothing else looks at a set that serves nobody

@@ -111,7 +111,7 @@ class RouteSet:
     def is_outdated(self, paths: list[Path]) -> bool:
         """Goes over to the site's latest delays. Returns whether that matters for a set with these routes."""
         old, new, me = self._planner, self._delays.planner, self._context.me
-        if old is new:
+        if old.is_like(new):
             return False
         self._planner, nothing = new, frozenset[tuple[int, int]]()
         paths += _paths_of(self.offer)

@@ -52,7 +52,7 @@ class StandIns:
         if not chains.needs_stand_in(avoid):
             return chains
         planner, key = self._delays.planner, (chains.peer, chains.need)
-        if key not in self._sets and self._in_vain.get(key) is not planner:
+        if key not in self._sets and not (key in self._in_vain and self._in_vain[key].is_like(planner)):
             offer = _purified(planner, self._context.me, chains)
             if offer.serves():
                 self._sets[key] = _StandIn(self._context, self._delays, self._prices, chains, offer)
