@@ -4,7 +4,9 @@ import pytest
 from rigs.planted import assert_needed, guard
 
 from swapchain.formats.entries import agreed_epochs
+from swapchain.protocol.ledger.notifier import Notifier
 from swapchain.protocol.ledger.peer_state import PeerState
+from swapchain.protocol.ledger.replay import fits
 from swapchain.protocol.ledger.replica import LedgerReplica
 from swapchain.protocol.ledger.restore import Download
 from swapchain.protocol.ledger.stream import Stream, outlives
@@ -37,6 +39,14 @@ GUARDS = {
     "tell nothing while the peer restores": answers(
         "no_verdict_is_told_before_its_request_while_the_peer_restores",
         PeerState._notify, "ledger.peer_restoring()", "False",
+    ),
+    "tell a request before its verdicts and cancels": guard(
+        "ledger/test_order.py::test_a_summary_has_the_request_of_each_verdict_and_cancel",
+        Notifier.notify, "job.index >= other.told", "False",
+    ),
+    "believe no summary that may lack a request": guard(
+        "ledger/test_replay.py::test_an_earlier_releases_summary_that_missed_an_outside_request_is_not_believed",
+        fits, "summary.in_order or", "True or",
     ),
     "replay only what its author has": answers(
         "a_restarted_end_answers_only_once_the_author_has_stored_what_it_restored",

@@ -21,9 +21,9 @@ from swapchain.formats.entries import (
     Opened,
     Request,
     Summary,
+    Unfinished,
     Void,
 )
-from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.job import Job
 from swapchain.protocol.ledger.notifier import Notifier
@@ -32,6 +32,7 @@ from swapchain.protocol.ledger.replay import Replay
 from swapchain.protocol.ledger.replica import READY
 from swapchain.protocol.ledger.stream import Stream
 from swapchain.protocol.ledger.update import LedgerUpdate
+from swapchain.protocol.open_jobs import OpenJobs
 from swapchain.protocol.packed_entry import pack
 from swapchain.runtime.applications import SiteApplications
 from swapchain.runtime.trace_files import BufferedTrace
@@ -116,16 +117,17 @@ class History:
 
 def summaries(entries, me, folder):
     """What a running site would write after each entry."""
-    jobs, peer = IdentityMap(), A + B - me
+    jobs, peer = OpenJobs(), A + B - me
     site = SiteApplications(me, BufferedTrace(folder / "trace"), Workload([], memoryview(b""), 0))
-    notifier, streams = Notifier(peer, jobs, site), [Stream(Runtime(), peer, number, {}) for number in (0, 1)]
+    streams = [Stream(Runtime(), peer, number, {}) for number in (0, 1)]
+    notifier = Notifier(streams[me], jobs, site)
     for author, entry in entries:
         packed, stream = pack(entry), streams[author]
         if isinstance(entry, Request):
-            jobs[entry.id] = Job(peer, packed.data, author == me, stream.length)
+            jobs.add(Job(peer, packed.data, author == me, stream.length))
         packed.job = jobs.get(entry.id if isinstance(entry, Request) else entry.request)
         stream.append(packed)
-        notifier.notify(0, stream, stream.length)
+        notifier.notify(0, stream, stream.length, streams[1 - author])
         yield notifier.summarise(streams[me], streams[peer])
 
 
@@ -165,6 +167,14 @@ def test_a_replay_from_every_summary_gives_what_one_from_the_start_gives(ends, t
     assert whole["closing"] == history.cancels & history.owed.keys()
     for summary in summaries(history.entries, me, tmp_path):
         assert restart(end, streams, summary) == whole, summary.lengths
+
+
+@pytest.mark.parametrize("lengths", [(1, 0), (1, 1)], ids=["the first wrong summary", "a later one"])
+def test_an_earlier_releases_summary_that_missed_an_outside_request_is_not_believed(ends, lengths):
+    ended = request(1, B)
+    still_open = (Unfinished(ended, 0, 0, 0),) * lengths[1]
+    streams = [[Ended(ended.id, EXPIRED, 0)], [ended]]
+    assert restart(ends.b, streams, Summary(lengths, requests=still_open, outside=True))["open"] == {}
 
 
 def test_thousands_of_voids_in_a_row_all_meet_their_reports():

@@ -190,6 +190,9 @@ class Summary(Struct, array_like=True, gc=False):
     pairs: int = (
         0  # delivered for requests that were submitted here. Releases before 0.6.0 did not count them
     )
+    # It has the request of each verdict and cancel that it covers. Releases before 0.7.0 could miss an outside request,
+    # and then got it wrong in every later summary too.
+    in_order: bool = False
 
 
 NOTES_PEER: Final = ID_NODES - 1  # a site's `Notes` are filed as its summary of a ledger with this number

@@ -1,4 +1,8 @@
-"""Tells a site's applications what one ledger holds, in its order, and only once it is on both disks."""
+"""Tells a site's applications what one ledger holds, in its order, and only once it is on both disks.
+
+No verdict or cancel is told before its request, although the request's acknowledgement may be late or lost. A write
+holds all that its site has read, so a verdict or cancel that is on both disks shows that its request is there too.
+"""
 
 from typing import Final, cast, final
 
@@ -16,10 +20,10 @@ from swapchain.formats.entries import (
     Unfinished,
 )
 from swapchain.protocol.applications import Applications
-from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.job import Job
 from swapchain.protocol.ledger.stream import Stream
 from swapchain.protocol.ledger.unmatched import Unmatched
+from swapchain.protocol.open_jobs import OpenJobs
 from swapchain.protocol.packed_entry import PackedEntry
 
 
@@ -32,8 +36,9 @@ def cancel_reason(earlier: i64, cancel: Cancel) -> i64:
 class Notifier:
     """`jobs` is the table of the `PeerState`. The notifier removes a request from it once it has told the outcome."""
 
-    def __init__(self, peer: i64, jobs: IdentityMap[Job], applications: Applications) -> None:
-        self._peer: Final = peer
+    def __init__(self, own: Stream, jobs: OpenJobs, applications: Applications) -> None:
+        self._peer: Final = own.peer
+        self._own: Final = own.number
         self._jobs: Final = jobs
         self._applications: Final = applications
         self.position: i64 = 0  # of the next delivered pair
@@ -47,17 +52,22 @@ class Notifier:
         self._applications.count_delivered(requests - self._delivered)
         self._delivered = requests
 
-    def notify(self, now: i64, stream: Stream, agreed: i64) -> None:
-        """Go on through a stream, as far as it is agreed."""
+    def notify(self, now: i64, stream: Stream, agreed: i64, other: Stream) -> None:
+        """Go on through a stream, as far as it is agreed, and through the `other` up to each request that it names."""
         while stream.told < agreed:
             entry = stream.at(stream.told)
             stream.told += 1
             if entry.tag == REQUEST_TAG:
                 if entry.job is not None:
                     self.accepted(now, entry.job)
-            elif entry.tag == OPENED_TAG:
+                continue
+            if entry.tag == OPENED_TAG:
                 self.unmatched.on_report(entry.chain, entry.request)
-            elif entry.tag == DELIVERED_TAG:
+                continue
+            job = self._jobs.get(entry.request) if entry.tag == CANCEL_TAG else entry.job
+            if job is not None and job.mine == (other.number == self._own) and job.index >= other.told:
+                self.notify(now, other, min(job.index + 1, other.durable), stream)
+            if entry.tag == DELIVERED_TAG:
                 self.unmatched.on_verdict(entry.chain)
                 self.verdict(now, entry, True)
             elif entry.tag == ENDED_TAG:
@@ -104,7 +114,7 @@ class Notifier:
                 self._applications.delivered(now, job, entry, position)
         if not delivered or job.told_pairs == job.pairs:
             job.told_accepted = job.told_outcome = True
-            self._jobs.pop(job.id)
+            self._jobs.remove(job)
             if delivered and job.mine:
                 self.set_delivered(self._delivered + 1)
             if announce:
@@ -118,10 +128,7 @@ class Notifier:
             self._applications.ended(now, job)
 
     def summarise(self, own: Stream, copy: Stream) -> Summary:
-        """Summarise the entries that have been told, and show the summary to the applications.
-
-        No request can be told later than its verdicts, since the update that brings those also acknowledges it.
-        """
+        """Summarise the entries that have been told, and show the summary to the applications."""
         first, second = (own, copy) if own.number == 0 else (copy, own)
         told = [job for job in self._jobs.values() if job.index < (own if job.mine else copy).told]
         summary = Summary(
@@ -136,6 +143,7 @@ class Notifier:
             self.outside,
             delivered=self._delivered,
             pairs=self._pairs,
+            in_order=True,
         )
         self._applications.summarised(self._peer, summary)
         return summary

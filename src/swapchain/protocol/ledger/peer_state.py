@@ -32,7 +32,6 @@ from swapchain.protocol.agreement.end import PairEnd
 from swapchain.protocol.applications import Applications
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import is_made_by
-from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import Timer
 from swapchain.protocol.job import Job
 from swapchain.protocol.ledger.notifier import Notifier
@@ -41,6 +40,7 @@ from swapchain.protocol.ledger.replay import Replay, fits
 from swapchain.protocol.ledger.replica import READY, LedgerReplica
 from swapchain.protocol.ledger.update import LedgerUpdate
 from swapchain.protocol.ledger_listener import LedgerListener
+from swapchain.protocol.open_jobs import OpenJobs
 from swapchain.protocol.packed_entry import PackedEntry, pack
 
 # A restart replays the entries since the latest summary. A new one is due after so many entries, and after some more
@@ -98,8 +98,8 @@ class PeerState(Timer):
 
         self.listener: Final = listener
         self.me: Final[i64] = context.me
-        self.jobs: Final = IdentityMap[Job]()  # A request stays here until its outcome has been told.
-        self.notifier: Final = Notifier(self.peer, self.jobs, applications)
+        self.jobs: Final = OpenJobs()  # A request stays here until its outcome has been told.
+        self.notifier: Final = Notifier(ledger.own, self.jobs, applications)
         self._read: i64 = 0  # how many entries of the peer's stream have been taken in
         # The requests that are not yet on this site's disk, as a linked list.
         self._first_unstored: Job | None = None
@@ -320,7 +320,7 @@ class PeerState(Timer):
 
     def _open_job(self, now: i64, packed: PackedEntry, mine: bool, index: i64) -> Job:
         job = packed.job = Job(self.peer, packed.data, mine, index)
-        self.jobs[job.id] = job
+        self.jobs.add(job)
         self.listener.on_request(now, job)
         self.on_request(now, job)
         if not job.serial and not self.notifier.outside:
@@ -370,9 +370,9 @@ class PeerState(Timer):
         if ledger.peer_restoring():
             return
         if self.me > self.peer:
-            self.notifier.notify(now, ledger.own, ledger.agreed())
-        self.notifier.notify(now, ledger.copy, min(ledger.copy.durable, ledger.peer_durable))
-        self.notifier.notify(now, ledger.own, ledger.agreed())
+            self.notifier.notify(now, ledger.own, ledger.agreed(), ledger.copy)
+        self.notifier.notify(now, ledger.copy, min(ledger.copy.durable, ledger.peer_durable), ledger.own)
+        self.notifier.notify(now, ledger.own, ledger.agreed(), ledger.copy)
         ledger.trim()
 
     def _replay(self, now: i64) -> None:

@@ -22,8 +22,8 @@ _MOST_ENDED: Final = 10_000  # forgetting one only risks reading further ahead t
 
 
 def fits(summary: Summary, own: Stream, copy: Stream) -> bool:
-    """Whether it sums up a beginning of these streams. Only the loss of both disks can undo that."""
-    return all(
+    """Whether it truly sums up a beginning of these streams. Only the loss of both disks can undo that."""
+    return (summary.in_order or not summary.outside) and all(
         summary.lengths[each.number] <= each.told
         and summary.epochs[each.number] == each.epoch_before(summary.lengths[each.number])
         for each in (own, copy)

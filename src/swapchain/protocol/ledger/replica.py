@@ -5,7 +5,7 @@ disks. It needs no window of its own: each entry that is not yet agreed holds up
 
 Most entries may leave while their author still writes them. The word that they are durable then follows, at once if
 someone waits for it, and otherwise with any later update. An end that lacks that word asks for it, as for an answer.
-What outside clients will hear of is acknowledged only after that word, so its author is the last to tell them.
+What outside clients will hear of is acknowledged only after that word, so its author is usually the last to tell.
 
 An end that restarts cannot know that its disk is current, so it reconciles:
 
@@ -156,8 +156,8 @@ class LedgerReplica:
         return min(self._reply_at, self._retry_at)
 
     def trim(self) -> None:
-        """Drop from memory what has been told."""
-        self.own.trim(self.own.told)
+        """Drop from memory what has been told, and need not be sent again."""
+        self.own.trim(min(self.own.told, self.acknowledged))
         self.copy.trim(self.copy.told)
 
     def unwritten_frames(self) -> i64:

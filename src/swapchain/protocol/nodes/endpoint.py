@@ -45,6 +45,7 @@ from swapchain.protocol.nodes.pair_manager import PairManager
 from swapchain.protocol.nodes.peers import Peers, schedule_of
 from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.nodes.restart_wait import RestartWait
+from swapchain.protocol.open_jobs import OpenJobs
 from swapchain.protocol.peer_messages import (
     Confirm,
     ForPrograms,
@@ -380,6 +381,6 @@ class Endpoint(RelayNode):
         if ledger.peers_old_leases is not None:
             self._restart_wait.on_answer(ledger.peer, ledger.peers_old_leases.end)
 
-    def _open_jobs(self, peer: i64) -> IdentityMap[Job] | None:
+    def _open_jobs(self, peer: i64) -> OpenJobs | None:
         peer_state = self.peer_states.get(peer)
         return None if peer_state is None else peer_state.jobs

@@ -14,7 +14,7 @@ from swapchain.planning.plan_set import NO_CIRCUITS
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import is_made_by, stamp_of
 from swapchain.protocol.identity_map import IdentityMap
-from swapchain.protocol.job import Job
+from swapchain.protocol.open_jobs import OpenJobs
 from swapchain.protocol.request_terms import RequestTerms
 from swapchain.protocol.routing.failover import Failover
 from swapchain.protocol.routing.known_delays import KnownDelays
@@ -54,7 +54,7 @@ class SiteOffers:
 
     def __init__(
         self, context: NodeContext, delays: KnownDelays, prices: HeardPrices, failover: Failover,
-        open_jobs: Callable[[int], IdentityMap[Job] | None],
+        open_jobs: Callable[[int], OpenJobs | None],
     ) -> None:  # fmt: skip
         self._context: Final = context
         self._delays: Final = delays
@@ -127,10 +127,8 @@ class SiteOffers:
         """The pairs of a request. A batch among smaller requests goes their way, or each would hinder the other."""
         if request.pairs < BATCH or (jobs := self._open_jobs(request.peer)) is None:
             return request.pairs
-        pairs, requests = request.pairs, i64(1)
-        for job in jobs.values():
-            if job.id != request.id:
-                pairs, requests = pairs + job.pairs, requests + 1
+        new = i64(request.id not in jobs)
+        pairs, requests = jobs.pairs + new * request.pairs, len(jobs) + new
         return min((pairs + requests - 1) // requests, request.pairs)
 
     def _requests_at_once(self, chains: ChainRouteSet, request: RequestTerms) -> i64:

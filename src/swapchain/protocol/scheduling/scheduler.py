@@ -16,9 +16,9 @@ from swapchain.planning.booking.pace import AHEAD, DECLINES_WITH_HINT, OLDEST
 from swapchain.planning.booking.route import Route
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities, stamp_of
-from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.job import Job
+from swapchain.protocol.open_jobs import OpenJobs
 from swapchain.protocol.priority_mix import MIXED_FOR, priority_of
 from swapchain.protocol.routing.failover import Failover
 from swapchain.protocol.routing.known_delays import KnownDelays
@@ -50,7 +50,7 @@ class ChainScheduler(Timer):
         delays: KnownDelays,
         failover: Failover,
         identities: Identities,
-        open_jobs: Callable[[int], IdentityMap[Job] | None],
+        open_jobs: Callable[[int], OpenJobs | None],
     ) -> None:
         super().__init__()
         self.idle = True  # Nothing waits here, so the endpoint need not look any further.
