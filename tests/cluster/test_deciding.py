@@ -235,3 +235,20 @@ def test_a_serving_host_among_those_of_a_run_counts_as_absent():
     bodies = [RewindingReport(1, holds=to_hold(map.kept, rank), generation=1) for rank in (0, 1)]
     reports = {rank: Heard(1, body, 0) for rank, body in enumerate([*bodies, ServingReport(1, generation=1)])}
     assert decide(map, View(0, 1, 0, -100, reports, Timing()), place, until(10_000)).ranks == [0, 1]
+
+
+@pytest.mark.parametrize("misses", [{4: (0,)}, {0: (4,)}, {0: (4,), 4: (0,)}])
+def test_the_last_holder_of_a_parcel_is_not_the_one_that_is_left_out(misses):
+    """Machine 4 has the only copy of what machine 2 had."""
+    map = after(saved_on(5), [0, 1, 4], misses=misses)
+    assert (map.phase, map.ranks) == ("running", [1, 4])
+
+
+def test_no_machine_rests_if_all_copies_of_a_checkpoint_would_then_be_in_one_zone():
+    def zones(layout):
+        return {"zone": dict(enumerate(layout))}
+
+    slow = {0: Move(100, dict.fromkeys(range(4), 1.0) | {1: 0.5}, True)}
+    assert 1 not in after(saved_on(4), move=slow, **zones("ABAB")).ranks
+    assert 1 in after(saved_on(4), move=slow, **zones("ABAA")).ranks
+    assert after(first_map(16), given={14: 0.5, 15: 0.6}, **zones("A" * 14 + "BC")).ranks == [*range(14), 15]

@@ -201,12 +201,12 @@ def test_under_any_faults_no_node_serves_twice_and_all_serve_again(first):
 
 
 def test_the_simulator_notices_a_leader_that_does_not_wait_for_an_earlier_life(monkeypatch):
-    def hasty(shard, view, report, advance=takeover._advance):
+    def hasty(map, shard, view, report, advance=takeover._advance):
         heard = view.reports.get(shard.rank)
         return (
             replace(shard, state="away")
             if heard and heard.life != shard.life
-            else advance(shard, view, report)
+            else advance(map, shard, view, report)
         )
 
     monkeypatch.setattr(takeover, "_advance", hasty)

@@ -32,6 +32,11 @@ def test_a_frozen_survivor_revives_no_token_and_hides_no_loss(rig):
     rig.signal_all(signal.SIGCONT, SLURM_PROCID="0")
     all_run(fleet, 1)
     assert "revoked" in token(rig, fleet.folder(0), "list")
+    assert "the cluster cannot tell whether the ledgers of" in rig.do(
+        "status", fleet.folder(1), "--check", status=1
+    )
+    rig.do("status", fleet.folder(1), "--acknowledge")
+    assert not rig.status(fleet.folder(1))["losses"]
     rig.do("down", fleet.folder(0), status=None)
     said = [rig.finish(fleet.hosts[rank], None) for rank in range(3)]
     assert "whatever they confirmed meanwhile is lost" in said[0]

@@ -2,7 +2,7 @@
 
 import signal
 from collections import Counter
-from itertools import product
+from itertools import count, product
 
 import pytest
 from msgspec.structs import replace
@@ -123,24 +123,87 @@ def test_two_heirs_are_in_different_zones_and_a_host_may_name_its_zone_late():
     assert cluster.map.zones[1] == "A"
 
 
-def test_an_owner_does_without_a_silent_zone_and_tries_it_again_ever_more_seldom():
-    """The council finds nothing wrong with the only machine of the third zone."""
-    map, tried = with_copies(zoned("AABC"), (0, 2, 3)), []
-    owner = Owner(replace(map.shards[0], version=0), 0)
-    for tenth in range(1400):
-        had = 3 in owner.links
-        owner.tick(map, now := tenth / 10)
-        tried += [round(now)] * (3 in owner.links and not had)
-        owner.next_batch()
-        for rank in owner.links.keys() - {3}:
-            owner.acknowledge(owner.links[rank], Ack(owner.sent, True), now)
-        if owner.wants:
-            shard = replace(map.shards[0], copies=owner.wants.copies, version=owner.wants.version + 1)
-            map = replace(map, shards=(shard,))
-    assert tried == [0, 16, 48, 110] and map.shards[0].copies == (0, 1, 2)
-    owner.tick(replace(map, lives=dict.fromkeys(range(3), 1)), 140)
-    owner.tick(map, 140)
-    assert owner.links.keys() == {2, 3}, "a machine that has been away is tried at once"
+class Writing:
+    """An owner whose every wish the council grants at once. The council finds nothing wrong with any machine."""
+
+    def __init__(self, layout, copies):
+        self.map, self.now = with_copies(zoned(layout), copies), 0.0
+        self.owner = Owner(replace(self.map.shards[0], version=0), 0)
+        self.lists, self.held_up_s = [copies], 0.0
+        self.go_on(1)
+
+    def go_on(self, seconds, silent=(), filling=()):
+        """Returns the zones that have copies."""
+        owner = self.owner
+        for _ in range(round(10 * seconds)):
+            self.now += 0.1
+            owner.tick(self.map, self.now)
+            owner.next_batch()
+            for link in (link for link in owner.receivers() if link.rank not in silent):
+                owner.acknowledge(link, Ack(owner.sent, link.rank not in filling), self.now)
+            self.held_up_s += 0.1 * (owner.confirmed < owner.sent)
+            if wants := owner.wants:
+                shard = replace(self.map.shards[0], copies=wants.copies, version=wants.version + 1)
+                self.map, self.lists = replace(self.map, shards=(shard,)), [*self.lists, wants.copies]
+        return "".join(sorted(self.map.zones[rank] for rank in self.lists[-1]))
+
+
+def test_an_owner_does_without_a_silent_zone_and_no_write_waits_while_it_tries_that_again():
+    writing = Writing("AABC", (0, 2, 3))
+    assert writing.go_on(140, silent={3}) == "AAB" and writing.held_up_s < 1.5
+    assert writing.go_on(60, filling={3}) == "AAB" and writing.held_up_s < 1.5
+    assert writing.go_on(1) == "ABC"
+
+
+def test_a_holder_that_falls_silent_again_and_again_must_keep_up_ever_longer_until_it_is_forgiven():
+    def probation_s():
+        assert writing.go_on(9, silent={3}) == "AAB"
+        return next(seconds for seconds in count(1) if writing.go_on(1) == "ABC") - 1
+
+    writing = Writing("AABC", (0, 2, 3))
+    assert [probation_s() for _ in range(7)] == [2, 4, 8, 16, 32, 60, 60]
+    writing.go_on(480)
+    assert probation_s() == 2
+    writing.go_on(9, silent={3})
+    writing.owner.tick(replace(writing.map, lives=dict.fromkeys(range(3), 1)), writing.now)
+    assert writing.go_on(0.5) == "ABC", "a machine that has been away has no probation"
+
+
+@pytest.mark.parametrize("layout", ["AAABC", "AAAB", "AAAAABBCC", "AAABBB"])
+@pytest.mark.parametrize("seconds", [1.3, 4, 30])
+def test_no_hiccup_brings_all_copies_into_one_zone(layout, seconds):
+    writing = Writing(layout, (0, *choose(zoned(layout), 3, range(len(layout)), [0])))
+    before, others = writing.go_on(1), {rank for rank, zone in enumerate(layout) if zone != "A"}
+    writing.go_on(seconds, silent=others)
+    assert bool(writing.owner.misses(writing.now)) == (seconds == 30) or seconds == 4
+    assert {*writing.go_on(70)} == {*before}
+    assert all(others.intersection(copies) for copies in writing.lists)
+
+
+def test_a_former_holder_keeps_its_copy_while_its_zone_has_no_other():
+    def former_after(**attributes):
+        cluster.settle(**attributes)
+        return cluster.map.shards[0].copies, cluster.map.shards[0].former
+
+    cluster = running(5)
+    zones = {rank: {"zone": zone, "voters": (0, 1, 2)} for rank, zone in enumerate("AABAA")}
+    assert former_after(of_hosts=zones) == ((0, 1, 2), ())
+    assert former_after(silent_s={2: 5}) == ((0, 1, 3), (2,))
+    assert former_after(of_hosts=zones | {0: zones[0] | {"draining": (2,)}}) == ((0, 1, 3), ())
+
+
+@pytest.mark.parametrize(
+    ("voters", "wait_s", "stops"), [((0, 3, 4), 4.0, False), ((0, 3, 4), None, True), ((0, 1, 3), 4.0, True)]
+)
+def test_a_signal_to_the_zone_with_all_the_nodes_stops_the_others_only_if_they_cannot_go_on(
+    voters, wait_s, stops
+):
+    cluster = running(5)
+    cluster.settle(silent_s={3: 5, 4: 5})
+    assert {rank for rank, _ in cluster.settle(silent_s={})} == {0, 1, 2}
+    cluster.terms = cluster.terms._replace(take_over_after=wait_s)
+    cluster.settle(of_hosts={rank: {"stopping": True, "voters": voters} for rank in range(3)})
+    assert cluster.map.stopping == stops
 
 
 SPREAD = [(rank, (rank + 3) % 9, (rank + 6) % 9) for rank in range(9)]

@@ -372,7 +372,6 @@ def test_an_heir_says_so_if_the_only_copy_was_put_back(cluster, how):
     assert sorted(cluster.found.lost) == SITES
 
 
-@pytest.mark.xfail(reason="it might as well have died with the others", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("cluster", [3], indirect=True)
 def test_an_heir_says_so_if_the_only_copy_is_of_a_machine_that_died_earlier(cluster):
     cluster.write()
@@ -385,7 +384,7 @@ def test_an_heir_says_so_if_the_only_copy_is_of_a_machine_that_died_earlier(clus
     for rank in 0, 1, 2:
         cluster.restart(rank)
     cluster.start_on(0)
-    assert sorted(cluster.found.lost) == SITES
+    assert sorted(cluster.found.doubted) == SITES
 
 
 def test_two_copies_that_were_put_back_do_not_stand_in_for_the_third(cluster):

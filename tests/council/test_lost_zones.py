@@ -16,7 +16,7 @@ EDITS = {
     "voters make way for other zones": Edit(
         choosing.next_voters, "voters, staying, leader", "voters, (), leader"
     ),
-    "holders make way for other zones": Edit(Owner.tick, "usable - avoided", "()"),
+    "holders make way for other zones": Edit(Owner.tick, "*kept], usable,", "*kept], (),"),
     "no zone has half of the seats": Edit(choosing._seats, "(n - 1) // 2", "n"),
     "neighbouring lines stand for a zone": Edit(
         choosing._Layout._are_neighbours, "count // ZONES_FOR_A_MAJORITY", "0"

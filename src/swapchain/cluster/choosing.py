@@ -42,6 +42,9 @@ class _Layout:
         near = [other for other in group if other != rank and self._are_neighbours(rank, other)]
         return len(near) + _THREE_TOGETHER * sum(starmap(self._are_neighbours, combinations(near, 2)))
 
+    def are_together(self, ranks: Iterable[int]) -> bool:
+        return all(starmap(self._are_neighbours, combinations(ranks, 2)))
+
     def order_after(self, first: int, rank: int) -> tuple[int, bool, int]:
         """Least for the machine that has the same place in its zone as the first, and then for the next line."""
         places = self._places.get(rank, 0) - self._places.get(first, 0)
@@ -54,15 +57,21 @@ class _Layout:
         return min(apart, abs(count - apart)) < count // ZONES_FOR_A_MAJORITY
 
 
+def may_fail_together(map: Map, ranks: Iterable[int]) -> bool:
+    """Whether the loss of one zone can take all of these."""
+    return _Layout(map).are_together(ranks)
+
+
 def choose(
     map: Map, size: int, among: Iterable[int], group: Sequence[int] = (), cost: Cost = _free,
     doubt: Cost = _free,
 ) -> list[int]:  # fmt: skip
     """The ranks to add to the `group`, best first, so that it has that `size` if there are enough.
 
-    A fit machine comes before any other, and then one that the caller has no `doubt` about. Next comes the one that
-    crowds the group least, and then the cheapest. Equals are taken in an order that begins at the group's
-    first member, which spreads the duties of different groups evenly.
+    A fit machine comes before any other. The last place goes to another zone if the group has only one so far.
+    Then comes a machine that the caller has no `doubt` about, then the one that crowds the group least, and then the
+    cheapest. Equals are taken in an order that begins at the group's first member, which spreads the duties of
+    different groups evenly.
     """
     if len(group) >= size:
         return []
@@ -72,6 +81,7 @@ def choose(
         unfit, first = not map.health_of(rank).is_fit, group[0] if group else 0
         return (
             unfit,
+            len(chosen) == size - 1 and layout.are_together([*chosen, rank]),
             doubt(rank),
             layout.crowding(rank, chosen),
             cost(rank),

@@ -276,7 +276,7 @@ class Process:
     def send(self, writes, stamp=None):
         batch = Batch(self.owner.next_batch(), writes, stamp, self.shard.nodes if stamp else ())
         for link, connection in self.connections.items():
-            if self.owner.links.get(link.rank) is link:
+            if link in self.owner.receivers():
                 connection.batches.append(batch)
         self.synced.append((batch.number, writes, self.mark))
 

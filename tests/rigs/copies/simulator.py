@@ -170,7 +170,7 @@ class World:
             return process.gathering or process.gather()
         process.owner.tick(machine.map, self.now)
         process.release()
-        for link in process.owner.links.values():
+        for link in process.owner.receivers():
             if link not in process.connections or not process.connections[link].open:
                 process.connect(link)
         if self.random.random() < 0.3:

@@ -51,7 +51,7 @@ class ZonedHosts(SimulatedHosts):
         owner = self._owners.setdefault(key, Owner(shard, 0))
         owner.tick(host.council.state, now)
         batch = owner.next_batch()
-        for link in owner.links.values():
+        for link in owner.receivers():
             if holder := self.world.hosts[link.rank].council:
                 since = self._linked_at.setdefault((link, holder.replica.life), now)
                 owner.acknowledge(link, Ack(batch, now > since + _FILLS_IN_S), now)

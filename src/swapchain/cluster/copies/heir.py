@@ -38,6 +38,7 @@ class Found(Struct):
     last: dict[int, NumberedWrite] = {}  # by site
     lost: list[int] = []  # the sites of which no whole copy was left
     trusted: set[int] = set()  # the ranks whose folders it could not check against all the others
+    doubted: set[int] = set()  # the sites whose latest writes may be gone with no sign of that
 
 
 class Heir:
@@ -137,6 +138,10 @@ class Heir:
         elif not latest.stamp.epoch or any(is_certain(tip, self._review) for tip in listed.values()):
             return
         elif sound := witnesses(listed, last, max(self._served, 1)):
-            found.trusted.update(sound if len(sound) < copies else ())
+            if len(sound) < copies:
+                found.trusted.update(sound)
+                # Two copies agree by chance only if both are old, or the council has forgotten a later list.
+                forgot = self._review.doubted_by and latest.stamp.epoch <= self._review.last_epoch
+                found.doubted.update([site] if len(sound) == 1 or forgot else ())
         elif len(listed) < copies or not self._own.is_put_back():
             found.lost.append(site)  # unless the whole cluster is restored, which has its own warning

@@ -109,7 +109,7 @@ class Sender:
             with self._state:
                 owner.tick(self._feed.map(), now := self._clock())
                 self._release()
-                links = set(owner.links.values())
+                links = set(owner.receivers())
                 listed, hangs = bool(owner.confirmed), self._log_hangs(now)
                 report = CopyReport(listed, owner.wants, owner.whole(), owner.misses(now), hangs)
             for link in links - served:
@@ -135,7 +135,7 @@ class Sender:
         owner = self._owner
 
         def is_wanted() -> bool:
-            return owner.links.get(link.rank) is link
+            return link in owner.receivers()
 
         while is_wanted():
             address, call_s = self._addresses[link.rank], CALL_S * self._feed.map().patience

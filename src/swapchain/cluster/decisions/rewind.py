@@ -9,12 +9,14 @@ Each such start is a new generation, with a new placement. That is also how node
 a machine that is back gets work again.
 """
 
+from collections.abc import Set
 from statistics import median
 from typing import Final
 
 from msgspec import json
 from msgspec.structs import replace
 
+from swapchain.cluster.choosing import may_fail_together
 from swapchain.cluster.config import Move
 from swapchain.cluster.council.rules import View
 from swapchain.cluster.decisions.absences import SILENCE_IN_A_STOP, left_out, told_to_stop
@@ -74,9 +76,17 @@ def _begin(map: Map, reports: Reports, place: Place) -> Map:
     """A crowded machine would hold all others up, however few nodes it had. Of many, a few rest from the start."""
     least = _CROWDED * median(report.given for report in reports.values())
     crowded = sorted((report.given, rank) for rank, report in reports.items() if report.given < least)
-    resting = {rank: Record(rests=1, idle_s=_REST) for _, rank in crowded[: len(reports) // _MANY]}
+    resting: dict[int, Record] = {}
+    for _, rank in crowded[: len(reports) // _MANY]:
+        if _may_rest(map, rank, reports.keys() - resting.keys()):
+            resting[rank] = Record(rests=1, idle_s=_REST)
     working = {rank: report for rank, report in reports.items() if rank not in resting}
     return _rewind(_with(map, records=map.rewinding.records | resting), working, place, {})
+
+
+def _may_rest(map: Map, rank: int, working: Set[int]) -> bool:
+    """Only machines with work hold checkpoints, so those must not come to lie in one zone."""
+    return may_fail_together(map, working) or not may_fail_together(map, working - {rank})
 
 
 def _with(map: Map, **changes: object) -> Map:
@@ -115,7 +125,9 @@ def _is_broken(map: Map, reports: Reports) -> bool:
 
 
 def _in_touch(map: Map, reports: Reports) -> Reports:
-    out = left_out({rank: report.misses for rank, report in reports.items()}, set(map.ranks))
+    misses = {rank: report.misses for rank, report in reports.items()}
+    holders = [{*ranks} for ranks in _holders(map, reports).values()] if any(misses.values()) else []
+    out = left_out(misses, set(map.ranks), holders)
     return {rank: report for rank, report in reports.items() if rank not in out}
 
 
@@ -157,7 +169,11 @@ def _move(map: Map, working: Reports, move: Move, place: Place) -> Map:
     slow = min(factors := move.factors, key=factors.__getitem__)
     record = map.rewinding.records.get(slow, Record())
     least = _RELIEF if record.relieved or move.crowded else _FAR_BEHIND * (len(working) >= _MANY)
-    if factors[slow] < least and 2 * (len(working) - 1) > map.machines:
+    if (
+        factors[slow] < least
+        and 2 * (len(working) - 1) > map.machines
+        and _may_rest(map, slow, working.keys())
+    ):
         record = replace(record, rests=record.rests + 1, idle_s=_REST * 2**record.rests)
         working, factors = {rank: its for rank, its in working.items() if rank != slow}, {slow: 0.0}
     records = map.rewinding.records | {

@@ -15,7 +15,7 @@ from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
-from swapchain.cluster.choosing import choose
+from swapchain.cluster.choosing import choose, may_fail_together
 from swapchain.cluster.council.rules import View
 from swapchain.cluster.decisions.absences import present, told_to_stop
 from swapchain.cluster.decisions.health import News, Reports, cut_off, is_given_up, judge, stuck
@@ -52,13 +52,13 @@ def follow(map: Map, view: View[ServingReport], terms: Terms) -> Map:
     reports = present(view)
     told = {(its.number, its.epoch): its for report in reports.values() for its in report.shards}
     terms = terms if len(map.members) > 2 else terms._replace(take_over_after=None)
-    map = _with_signals(
-        judge(replace(map, stretch=view.stretch), view, reports, terms.take_over_after), reports
-    )
+    map = judge(replace(map, stretch=view.stretch), view, reports, terms.take_over_after)
+    voters = reports[view.rank].voters if view.rank in reports else ()
+    map = _with_signals(map, reports, voters if terms.take_over_after else ())
     # Once the nodes have stopped, silence holds nobody up. The audit itself says how long it waits.
     over = any(report.over for report in reports.values())
     shards = [
-        s if over and s.rank not in reports else _advance(s, view, told.get((s.number, s.epoch)))
+        s if over and s.rank not in reports else _advance(map, s, view, told.get((s.number, s.epoch)))
         for s in map.shards
     ]
     news = {s.number: told[key] for s in shards if s.state != "away" and (key := (s.number, s.epoch)) in told}
@@ -80,15 +80,20 @@ def follow(map: Map, view: View[ServingReport], terms: Terms) -> Map:
     return _start_again(_evict(map, evicted), view, reports, terms)
 
 
-def _with_signals(map: Map, reports: Reports) -> Map:
-    """Signals stop the cluster if they reach every machine that has work, and most of all machines."""
+def _with_signals(map: Map, reports: Reports, voters: Sequence[int]) -> Map:
+    """Signals stop the cluster if they reach every machine that has work and most of all, unless the rest can go on.
+
+    There are no `voters` if the rest would not take over.
+    """
+    map = replace(map, left=told_to_stop(map, reports))
     signalled = {rank for rank, report in reports.items() if report.stopping}
     working = {shard.rank for shard in map.shards if shard.state != "away"}
-    stops = signalled >= working and (2 * len(signalled) > len(map.members) or signalled == map.lives.keys())
-    return replace(map, left=told_to_stop(map, reports), stopping=bool(signalled) and (stops or map.stopping))
+    too_many = 2 * len(signalled) > len(map.members) and not map.can_do_without(signalled, voters)
+    stops = signalled >= working and (too_many or signalled == map.lives.keys())
+    return replace(map, stopping=bool(signalled) and (stops or map.stopping))
 
 
-def _advance(shard: Shard, view: View[ServingReport], report: ShardReport | None) -> Shard:
+def _advance(map: Map, shard: Shard, view: View[ServingReport], report: ShardReport | None) -> Shard:
     heard = view.reports.get(shard.rank)
     if shard.state == "away":
         return shard
@@ -113,7 +118,15 @@ def _advance(shard: Shard, view: View[ServingReport], report: ShardReport | None
     if report is None:
         return shard
     whole = report.whole == shard.version
-    return replace(shard, whole=whole, former=() if whole else shard.former)
+    return replace(shard, whole=whole, former=_still_needed(map, shard) if whole else shard.former)
+
+
+def _still_needed(map: Map, shard: Shard) -> tuple[int, ...]:
+    """While all the listed copies are in one zone, the former holders in others keep theirs, unless they are to go."""
+    if not (shard.former and may_fail_together(map, shard.copies)):
+        return ()
+    going = {*map.leaving, *map.draining, *map.drained}
+    return tuple(r for r in shard.former if r not in going and not may_fail_together(map, [*shard.copies, r]))
 
 
 def _let_serve(shards: list[Shard], news: News, reports: Reports) -> tuple[Shard, ...]:

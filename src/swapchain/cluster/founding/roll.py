@@ -69,10 +69,11 @@ class Roll:
 
     def follow(self, map: Map) -> None:
         """Learn of the machines that have joined or been drained, and put them into the host's config."""
-        config = self._config
-        if (map.joined or map.drained) and (
-            machines := roster.as_in(map, config.machines)
-        ) != config.machines:
+        if map.joined or map.drained:
+            self._take_roster(roster.as_in(map, self._config.machines))
+
+    def _take_roster(self, machines: roster.Roster) -> None:
+        if machines != (config := self._config).machines:
             config.machines = machines
             self._others = [rank for rank in roster.members(machines) if rank != config.rank]
             self.reached.intersection_update(self._others)
@@ -80,7 +81,7 @@ class Roll:
     def hear(self, rank: int, theirs: Greeting) -> bool:
         """Take the greeting of a host that has called or answered. True if it is a member of this cluster."""
         if not (difference := mismatch(self.own, rank, theirs)):
-            self.follow(theirs.known)
+            self._learn_members(theirs)
             self.own = replace(self.own, first_format=min(self.own.first_format, theirs.first_format))
         elif theirs.is_forgotten_by(self.own):
             self.forgotten = theirs
@@ -106,6 +107,17 @@ class Roll:
         if self._is_a_stop(theirs):
             self._stops[rank] = theirs
         return True
+
+    def _learn_members(self, theirs: Greeting) -> None:
+        """An empty folder fits any history. But one that a restore has given up has no say in who the members are."""
+        others = [one for rank, one in self.heard.items() if rank != theirs.rank]
+        if theirs.known.restored and not any(one.in_touch for one in (self.own, *others)):
+            founders = roster.founders(self._config.machines)
+            self._take_roster(founders if self.own.rank < len(founders) else self._config.machines)
+            self.heard = {rank: one for rank, one in self.heard.items() if rank in self._others}
+        prevailing = (one for one in others if one.known.restored or one.in_touch)
+        if theirs.in_touch or not any(one.has_parted_from(theirs) for one in prevailing):
+            self.follow(theirs.known)
 
     def end_call(self, rank: int, answer: Greeting | None, now: float) -> None:
         """The answer is None if the call has failed."""

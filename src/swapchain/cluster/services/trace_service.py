@@ -1,5 +1,6 @@
 """A host's answers for the shards that were taken over from its machine, or from one that has left."""
 
+import shutil
 import zlib
 from contextlib import closing, suppress
 from functools import partial
@@ -29,7 +30,7 @@ from swapchain.cluster.net.rpc import RpcConnection, ask
 from swapchain.cluster.services.service import Service
 from swapchain.errors import BadInput
 from swapchain.files.durable import read_json, sync, sync_tree, write_durably
-from swapchain.files.presence import matching
+from swapchain.files.presence import exists, matching
 from swapchain.files.space import succeeds
 from swapchain.formats.folder import RunFolder
 
@@ -43,6 +44,7 @@ _Request = (
 )
 
 _KEPT: Final = "kept"
+_DRAFT: Final = "fetching"
 # In wall seconds.
 _TIMEOUT: Final = 60.0
 _AGAIN_AFTER: Final = 1.0
@@ -53,14 +55,19 @@ class TraceService(Service):
     requests = *get_args(_Request), GetForgotten
     _generation = 0
     _retiring = Lock()
-    _kept: tuple[int, ...] = ()
+    _fetched: frozenset[tuple[int, int]] = frozenset()  # shards, each with the keeper that gave its traces
     _fetching = _tidying = Thread()
     _forgettable: tuple[int, ...] = ()
     _rounds = _until = 0  # of the live audit, when it last tidied
 
     def report(self, report: ServingReport) -> ServingReport:
-        kept = tuple(number for number in self.feed.map().next_keepers() if number in self._kept)
+        kept = tuple(number for number, has in self._owed(self.feed.map()).items() if has)
         return replace(report, kept=kept, forgettable=self._forgettable)
+
+    def _owed(self, map: Map) -> dict[int, bool]:
+        """The shards whose next keeper it is, and whether it has their traces. Only the present keeper's count."""
+        numbers = [number for number, rank in map.next_keepers().items() if rank == self.config.rank]
+        return {number: (number, map.taken_over()[number].keeper) in self._fetched for number in numbers}
 
     async def match(self, map: Map) -> None:
         if map.generation > self._generation:
@@ -68,7 +75,9 @@ class TraceService(Service):
             for shard in map.taken_over().values():
                 if shard.rank == self.config.rank and shard.kept_by is None:
                     Thread(target=self._retired, args=(shard,), daemon=True).start()
-        wanted = {n for n, rank in map.next_keepers().items() if rank == self.config.rank} - {*self._kept}
+        wanted = {number for number, has in self._owed(map).items() if not has}
+        if not map.leaving:  # a keeper that has come back may have had its traces from elsewhere since
+            self._fetched = frozenset()
         if wanted and not self._fetching.is_alive():
             self._fetching = Thread(target=self._fetch, args=(map, wanted), daemon=True)
             self._fetching.start()
@@ -137,15 +146,21 @@ class TraceService(Service):
                         self._note(replace(shard, kept_by=self.config.rank))
                 for shard in (each for each in wanted if each.keeper == keeper):
                     self._fetch_one(shard)
-                    self._kept += (shard.number,)
+                    self._fetched |= {(shard.number, keeper)}
             except OSError:
                 sleep(_AGAIN_AFTER)
 
     def _fetch_one(self, shard: Earlier) -> None:
-        (folder := self.home.path / _KEPT / str(shard.number)).mkdir(parents=True, exist_ok=True)
+        """A fetch that is cut short leaves an earlier one as it was."""
+        shutil.rmtree(draft := self.home.path / _KEPT / _DRAFT / str(shard.number), ignore_errors=True)
+        draft.mkdir(parents=True)
         with closing(RpcConnection.call(self.hosts[shard.keeper], self.config.key, _TIMEOUT)) as host:
-            fetch_files(host, GetEarlierFiles(shard.number), folder)
-        sync_tree(folder)
+            fetch_files(host, GetEarlierFiles(shard.number), draft)
+        sync_tree(draft)
+        shutil.rmtree(folder := self.home.path / _KEPT / str(shard.number), ignore_errors=True)
+        draft.rename(folder)
+        sync(folder.parent)
+        sync(self.home.path)
 
     def answer(self, connection: RpcConnection, request: object) -> None:
         if isinstance(request, GetForgotten):
@@ -160,8 +175,10 @@ class TraceService(Service):
         connection.send(answer(folder, shard, request))
 
     def _retired(self, shard: Earlier) -> RunFolder:
-        if shard.kept_by is not None or shard.rank != self.config.rank:  # the caller may have a later map
-            return RunFolder(self.home.path / _KEPT / str(shard.number))
+        """Wherever its traces lie here. The caller's map may name another keeper than this host's does."""
+        kept = self.home.path / _KEPT / str(shard.number)
+        if shard.rank != self.config.rank or exists(kept):
+            return RunFolder(kept)
         with self._retiring:
             succeeds(partial(retire, folder := RunFolder(shard.folder(self.home.path)), shard))
         return folder

@@ -142,7 +142,12 @@ class WriteLogService:
         self.last_times = {site: write.time for site, write in found.last.items()}
         noted = {site: LastWrite(self._folder.disk(site)).read()[1] for site in found.last}
         self._damaged = {site for site, time in self.last_times.items() if time < noted[site]}
-        self.note_loss({*found.lost, *self._damaged})
+        self.note_loss(lost := {*found.lost, *self._damaged})
+        if doubted := sorted(self._context.planner.network.names[site] for site in found.doubted - lost):
+            self.on_loss(
+                f"the cluster cannot tell whether the ledgers of {', '.join(doubted)} have all confirmed requests, "
+                f"since they go on from {self._context.config.name(sorted(found.trusted))}, and no other copy was left"
+            )
 
     def note_loss(self, sites: Collection[int], cause: str = "") -> None:
         if not sites:
