@@ -66,7 +66,7 @@ class Machines:
             config = self.config(rank, self.path / f"{disk}/host-{rank}")
             folders = Folders(config)
             rolls.append(self.roll(rank, folders.known, logged=folders.logged, inventory=folders.inventory))
-            founders.append(Seat(config, folders, rolls[-1]).founder)
+            founders.append(Seat(config, folders, rolls[-1], lambda: False).founder)
         greet(rolls)
         return founders
 

@@ -34,18 +34,19 @@ def now() -> float:
 class Member(Generic[S, C, R]):
     """Make it on the loop, give `divert` to the `rpc.serve` of the host's port, and await `run`.
 
-    Any thread may read the attributes. The methods are for the loop.
+    Any thread may read the attributes. The methods are for the loop. While its host `is_stuck`, it hears and says
+    nothing, since its last report may no longer be true.
     """
 
     def __init__(
         self, rules: Rules[S, C, R], rank: int, hosts: int, folder: Path, key: bytes,
         address: Callable[[int], Address], report: R, timing: Timing = Timing(),  # noqa: B008
-        bequest: tuple[int, int] | None = None,
+        bequest: tuple[int, int] | None = None, is_stuck: Callable[[], bool] = lambda: False,
     ) -> None:  # fmt: skip
         self.life = 1 + secrets.randbits(62)
         self.leader: int | None = None  # if one has answered lately
         self.disk_error: OSError | None = None  # of a save, which is tried again until it works
-        self._folder = folder
+        self._folder, self._is_stuck = folder, is_stuck
         self._store = Store(rules, folder)
         self._disk = ThreadPoolExecutor(1)  # its own, so that no save waits behind other work
         follows = bequest[0] if bequest and bequest[1] == self._store.checksum else 0
@@ -150,6 +151,9 @@ class Member(Generic[S, C, R]):
     def _turn(self) -> Stored[S, C] | None:
         council, time = self.council, now()
         inbox, self._inbox = self._inbox, []
+        if self._is_stuck():
+            self.leader = None
+            return None
         for message in inbox:
             council.step(message, time)
         council.tick(time)

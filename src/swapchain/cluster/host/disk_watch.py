@@ -1,6 +1,7 @@
 """Whether a machine's disk can take nodes and copies. A thread tries it, so one that hangs holds up nothing else."""
 
 import os
+from collections.abc import Callable
 from pathlib import Path
 from tempfile import TemporaryFile
 from threading import Thread
@@ -23,18 +24,18 @@ class DiskWatch:
         self.fails = False
         self._trying = AwakeClock()
 
-    def start(self) -> None:
-        Thread(target=self._watch, daemon=True).start()
+    def start(self, every_s: float = _TRY_EVERY) -> None:
+        Thread(target=self._watch, args=(every_s,), daemon=True).start()
 
-    def hangs(self) -> bool:
-        """Call it several times a second."""
-        return self._trying() > _HANGS_AFTER
+    def hangs(self, further_s: float = 0.0) -> bool:
+        """Whether it does, and has for so much longer. Call it several times a second."""
+        return self._trying() > _HANGS_AFTER + further_s
 
-    def exit_if_it_hangs(self) -> None:
-        """From now on. For a host that is ending, and would otherwise wait for its last writes for ever."""
+    def exit_if_it_hangs(self, further_s: Callable[[], float] = lambda: 0.0) -> None:
+        """From now on. For a host that would otherwise wait for its writes for ever."""
 
         def watch() -> None:
-            while not self.hangs():
+            while not self.hangs(further_s()):
                 sleep(_TRY_EVERY / 2)
             Thread(
                 target=log, args=(f"{self._folder}: its disk hangs, so this host ends as it is",), daemon=True
@@ -44,7 +45,7 @@ class DiskWatch:
 
         Thread(target=watch, daemon=True).start()
 
-    def _watch(self) -> None:
+    def _watch(self, every_s: float) -> None:
         while True:
             self._trying = AwakeClock()
             try:
@@ -57,4 +58,4 @@ class DiskWatch:
                 self.fails = self.full = False
             except OSError as error:
                 self.fails, self.full = True, is_no_room(error)
-            sleep(_TRY_EVERY)
+            sleep(every_s)

@@ -82,7 +82,7 @@ class MachineHost(ABC):
         )
         earlier = config.resume_at is not None and folders.known.phase == "finished"
         self._roll = RollCall(config, switchboard.hosts, replace(own, earlier=earlier))
-        self._seat = Seat(config, folders, self._roll)
+        self._seat = Seat(config, folders, self._roll, self._is_stuck)
         self._feed = feed = MapFeed()
         self._supervisor = Supervisor(config, feed, switchboard, started)
         self._commands = Commands(config, switchboard.hosts, self._supervisor.answering)
@@ -92,6 +92,7 @@ class MachineHost(ABC):
         kinds = (*_REQUESTS, *self.requests, *(kind for each in self._services for kind in each.requests))
         self._request_type = Union[kinds]  # noqa: UP007
         self._clock = AwakeClock()
+        self._turn_began: float | None = None  # of the main loop, while that runs
         self._going_at = 0.0  # when it last had no reason to give up
         self._waiting_for = ""
         self._signal, self._signalled_at = 0, 0.0
@@ -111,6 +112,14 @@ class MachineHost(ABC):
     @abstractmethod
     async def _match(self, map: Map) -> Greeting | None:
         """Bring the machine a step nearer to the map. Returns the run's result, if there is one by now."""
+
+    @abstractmethod
+    def _is_stuck(self) -> bool:
+        """Whether the others should go on without this machine. It is asked many times a second."""
+
+    def _turn_s(self) -> float:
+        """For how long the main loop has made no new report."""
+        return 0.0 if self._turn_began is None else self._clock() - self._turn_began
 
     async def _end_shards(self) -> None:
         await self._supervisor.end_all()
@@ -137,6 +146,7 @@ class MachineHost(ABC):
                     put_back_info()
                 raise
             finally:
+                self._turn_began = None
                 await asyncio.gather(self._supervisor.end_spare(), self._end_shards())
         finally:
             await asyncio.gather(*(service.close() for service in self._services))
@@ -164,6 +174,7 @@ class MachineHost(ABC):
             if is_open and (options := offered_options(self._roll)):
                 await self._take_options(options)
                 placer = await asyncio.to_thread(Placer, self._config)
+            self._turn_began = self._clock()
             map = await self._seat.exchange(self._seals.report(self._report_on(map)), placer)
             if not await self._seals.follow(map, self._switchboard.hosts, self._folders.own):
                 map = Map()
@@ -182,7 +193,7 @@ class MachineHost(ABC):
         roll.own = replace(roll.own, identity=identity(config))
         for of_others in (roll.reached, roll.strangers, roll.mismatches):
             of_others.clear()
-        self._seat = Seat(config, self._folders, roll)
+        self._seat = Seat(config, self._folders, roll, self._is_stuck)
         self._write_info()
 
     def _name_leader(self) -> None:

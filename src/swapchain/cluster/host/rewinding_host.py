@@ -17,9 +17,11 @@ from msgspec.structs import replace
 from swapchain.cluster.config import Beat, Failed, Finished, HostConfig, HostEvent, Move, Running
 from swapchain.cluster.decisions.absences import OTHERS_WITHIN, SILENCE_IN_A_STOP
 from swapchain.cluster.founding.greeting import Greeting
+from swapchain.cluster.host.disk_watch import DiskWatch
 from swapchain.cluster.host.loop import MachineHost
 from swapchain.cluster.host.supervisor import MOST_FAILURES, Attempt
 from swapchain.cluster.host.timeline import Timeline
+from swapchain.cluster.lag_record import LagRecord
 from swapchain.cluster.map import Ending, Map, Record, RewindingReport, Shard, ShardEvent, ShardReport
 from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.cluster.recovery.copier import Copier
@@ -32,6 +34,9 @@ from swapchain.files.space import log
 _LOOK_EVERY: Final = 0.05  # for a new checkpoint
 _STALLED_AFTER: Final = 2.0
 _LAST_COPY: Final = 20.0  # for the checkpoint of a run that was stopped
+_TRY_DISK_EVERY: Final = 4.0
+_DISK_BORNE: Final = 15.0  # once it hangs. A checkpoint can keep a sound disk busy for many seconds
+_STUCK_AFTER: Final = 60.0  # without a turn of its loop, which waits while a large shard is ended
 
 
 class RewindingHost(MachineHost):
@@ -43,6 +48,9 @@ class RewindingHost(MachineHost):
         self._transfer = Transfer(self._switchboard.hosts, config.key, folders.copies)
         self._copier = Copier(folders.own, config.rank, folders.copies[0], self._transfer)
         self._timeline = Timeline()
+        self._disk = DiskWatch(folders.own.path, LagRecord(config.rank, monotonic()))
+        self._disk.start(_TRY_DISK_EVERY)
+        self._disk.exit_if_it_hangs(self._disk_awaited_s)
         self._worked_at = self._finished_at = 0.0
         # The rest is of the latest attempt.
         self._files: asyncio.Task[None] | None = None
@@ -53,6 +61,14 @@ class RewindingHost(MachineHost):
     @property
     def _attempt(self) -> Attempt | None:
         return next(iter(self._supervisor.attempts), None)
+
+    def _is_stuck(self) -> bool:
+        patience = self._folders.known.patience
+        return self._disk.hangs(_DISK_BORNE * patience) or self._turn_s() > _STUCK_AFTER * patience
+
+    def _disk_awaited_s(self) -> float:
+        """The others have left this machine behind by then, and it could join them again for `--wait` seconds."""
+        return _DISK_BORNE * self._folders.known.patience + self._config.join_timeout * (not self._signal)
 
     def _report_on(self, map: Map) -> RewindingReport:
         rank, attempt = self._config.rank, self._attempt

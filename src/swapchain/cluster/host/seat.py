@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
@@ -16,6 +17,7 @@ from swapchain.cluster.decisions.decide import FOLLOWING, rules
 from swapchain.cluster.decisions.placer import Placer
 from swapchain.cluster.founding.core import CONVERTED, Founder
 from swapchain.cluster.founding.doubts import Doubts
+from swapchain.cluster.host.background_write import BackgroundWrite
 from swapchain.cluster.host.folders import Folders
 from swapchain.cluster.host.inventory import unused_folders
 from swapchain.cluster.host.joined import Joined
@@ -27,12 +29,16 @@ from swapchain.files.space import succeeds
 
 
 class Seat:
-    def __init__(self, config: HostConfig, folders: Folders, roll: RollCall) -> None:
+    """While the host `is_stuck`, its member is silent, so that the others go on as if the machine were paused."""
+
+    def __init__(
+        self, config: HostConfig, folders: Folders, roll: RollCall, is_stuck: Callable[[], bool]
+    ) -> None:
         self.member: Member[Map, Map, Report] | None = None
         self._joined = Joined(config)
         self._doubts = Doubts(config, roll, self._joined.found, unused_folders(config))
         self.founder = Founder(config, roll, self._doubts)
-        self._storing: asyncio.Task[bool] | None = None
+        self._storing, self._noting, self._is_stuck = BackgroundWrite(), BackgroundWrite(), is_stuck
         self._config, self._folders, self._roll = config, folders, roll
         self._task: asyncio.Task[None] | None = None
         self._clock = AwakeClock()
@@ -59,6 +65,9 @@ class Seat:
         councils = [voters for voters in (applied.seats.voters, applied.seats.former) if voters]
         return applied.index, tolerance(applied.state, councils)
 
+    def has_a_right(self) -> bool:
+        return self.member is not None and now() < self.member.right_until
+
     def divert(self, call: socket.socket) -> bool:
         return self.member is not None and self.member.divert(call)
 
@@ -75,7 +84,7 @@ class Seat:
         member.count_in(len(self._config.machines))
         if map := founder.confirmed(member.council, now(), self._clock()):
             if self._joined.is_news(map):
-                await asyncio.to_thread(self._joined.keep, map, self._roll.own.identity["scenario"])
+                self._noting.start(partial(self._joined.keep, map, self._roll.own.identity["scenario"]))
             if map != folders.known:
                 await self._store(map)
         slack_s = SILENCE_IN_A_STOP if report.stopping and self._config.rewinds else 0.0
@@ -93,14 +102,11 @@ class Seat:
         """Outside clients must not wait for that. The council's own files have all that it has decided."""
         if self._config.rewinds:
             await asyncio.to_thread(self._folders.store, map)
-        elif self._storing is None or self._storing.done():
-            self._storing = asyncio.create_task(
-                asyncio.to_thread(succeeds, partial(self._folders.store, map))
-            )
+        else:
+            self._storing.start(partial(succeeds, partial(self._folders.store, map)))
 
     async def stored(self) -> None:
-        if self._storing:
-            await self._storing
+        await self._storing.finished()
 
     async def leave(self) -> None:
         if self._task:
@@ -117,6 +123,7 @@ class Seat:
         self.member = Member(
             rules(lambda: self.founder.first, placer.place, placer.terms), config.rank, len(config.machines),
             self._folders.council(name), key, self._roll.addresses.__getitem__, report, bequest=config.bequest,
+            is_stuck=self._is_stuck,
         )  # fmt: skip
         config.bequest = None  # this member's saves outdate it
         self._task = asyncio.create_task(self.member.run())

@@ -22,6 +22,7 @@ from swapchain.cluster.control.api import STUCK, Close, HostStatus
 from swapchain.cluster.decisions.absences import OTHERS_WITHIN
 from swapchain.cluster.decisions.review import warnings_of
 from swapchain.cluster.founding.greeting import Greeting
+from swapchain.cluster.host.background_write import BackgroundWrite
 from swapchain.cluster.host.core_watch import watch_cores
 from swapchain.cluster.host.disk_watch import DiskWatch
 from swapchain.cluster.host.loop import MachineHost
@@ -43,7 +44,7 @@ from swapchain.own_process import stop_signals
 
 # In wall seconds.
 _AGAIN_AFTER: Final = 1.0  # before the next shard, if one has failed in its start
-_STUCK_AFTER: Final = 10.0  # without a report
+_STUCK_AFTER: Final = 10.0  # without a report from a shard, or a turn of its own loop
 _RESTART_ENDS_WITHIN: Final = 60.0  # from a successor's start. Until then, `down` waits for its shards
 # In wall seconds from a signal, at most.
 _HANDS_OVER_FOR: Final = 60.0
@@ -64,7 +65,7 @@ class ServingHost(MachineHost):
         self._warnings: list[str] = []
         self._last_failure, self._again_at = "", 0.0
         self._review = Review()  # the last that it has told the operator of
-        self._wires = WireWatch(self._roll)
+        self._wires = WireWatch(self._roll, lambda: self._seat.has_a_right())
         self._lags = LagRecord(config.rank, monotonic())
         self._disk = DiskWatch(self._folders.own.path, self._lags)
         self._restarter = Restarter(self._roll, self._successor)
@@ -75,7 +76,7 @@ class ServingHost(MachineHost):
         self._roll.own = replace(self._roll.own, first_format=self._folders.own.header().oldest)
         self._noted_format: int | None = None  # the run's first format, as last written to the folder
         self._announced = self._leaving = self._has_left = False
-        self._noted_machines = config.machines
+        self._noted_machines, self._noting = config.machines, BackgroundWrite()
         # Since when it has been unable to run its shards, although it is in touch with the council.
         self._failing_since: float | None = None
 
@@ -89,6 +90,10 @@ class ServingHost(MachineHost):
             if self._signal:
                 raise RunFailed(self._farewell()) from None
             raise
+
+    def _is_stuck(self) -> bool:
+        """If only its disk hangs, it says so itself."""
+        return self._turn_s() > _STUCK_AFTER * self._folders.known.patience
 
     def _successor(self) -> HostConfig:
         return config_for(self._config, self._switchboard.listener.fileno())
@@ -162,7 +167,7 @@ class ServingHost(MachineHost):
         if map.history and self._noted_format != (first := roll.own.first_format):
             await asyncio.to_thread(succeeds, partial(self._take_up_folder, map, first))
         self._tell_of_review(map)
-        await self._follow_roster(map)
+        self._follow_roster(map)
         self._wires.follow(self._lives_to_call(map))
         if rank in map.cut_off and rank not in self._feed.map().cut_off:
             roll.reached.clear()
@@ -248,24 +253,23 @@ class ServingHost(MachineHost):
                 log(warning)
 
     def _lives_to_call(self, map: Map) -> set[Life]:
-        """None without a leader, since the map may then still name machines that are lost."""
-        config, member = self._config, self._seat.member
-        if not (config.options.stay_up and map.members[2:] and member and member.leader is not None):
+        if not ((config := self._config).options.stay_up and map.members[2:]):
             return set()
         return {(rank, life) for rank, life in map.lives.items() if rank not in (config.rank, *map.drained)}
 
-    async def _follow_roster(self, map: Map) -> None:
+    def _follow_roster(self, map: Map) -> None:
         """Commands find the machines through this host's folder."""
         config = self._config
         self._roll.follow(map)
         if config.machines != self._noted_machines:
             info = ClusterInfo(config.machines, config.options, config.rank)
-            if await asyncio.to_thread(
-                succeeds, partial(write_cluster_info, self._folders.own.path, info, config.key)
-            ):
-                self._noted_machines = info.machines
+            self._noting.start(partial(succeeds, partial(self._note_machines, info)))
         if config.rank in {*map.draining, *map.drained} & {*map.leaving} and not map.needs(config.rank):
             raise Drained("this machine has been drained")
+
+    def _note_machines(self, info: ClusterInfo) -> None:
+        write_cluster_info(self._folders.own.path, info, self._config.key)
+        self._noted_machines = info.machines
 
     def _take_up_folder(self, map: Map, first_format: int) -> None:
         (own := self._folders.own).set_run_id(map.history)

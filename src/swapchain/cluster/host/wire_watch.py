@@ -4,6 +4,7 @@ A client on any machine may need any other. Shards notice a broken wire only whe
 """
 
 import asyncio
+from collections.abc import Callable
 from typing import Final
 
 from swapchain.cluster.host.roll_call import RollCall
@@ -17,10 +18,13 @@ Life = tuple[int, int]  # with its rank first
 
 
 class WireWatch:
-    """For the loop."""
+    """For the loop. A failure counts only while the host `has_a_right` to serve, or else it may itself be cut off.
 
-    def __init__(self, roll: RollCall) -> None:
-        self._roll = roll
+    On busy machines that comes and goes, so the failures so far are not forgotten with it.
+    """
+
+    def __init__(self, roll: RollCall, has_a_right: Callable[[], bool]) -> None:
+        self._roll, self._has_a_right = roll, has_a_right
         self._calls: dict[Life, asyncio.Task[None]] = {}
         self._failures: dict[Life, int] = {}
 
@@ -41,4 +45,4 @@ class WireWatch:
             self._failures[life] = failures
             wait_s = _RETRY_AFTER if failures else _EACH_CALL * len(self._calls)
             await asyncio.sleep(wait_s * self._roll.own.known.patience)
-            failures = 0 if await self._roll.reaches(life[0]) else failures + 1
+            failures = 0 if await self._roll.reaches(life[0]) else failures + self._has_a_right()
