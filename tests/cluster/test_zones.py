@@ -23,7 +23,7 @@ from swapchain.cluster.health import Health
 from swapchain.cluster.host.folders import read_map
 from swapchain.cluster.hosts_file import read_machines
 from swapchain.cluster.map import Map, Rewinding, Saved, Shard
-from swapchain.cluster.tolerance import Tolerance, tolerance
+from swapchain.cluster.tolerance import Decided, Stake, Tolerance, tolerance
 from swapchain.errors import BadInput
 from swapchain.monitor.overview import describe, overview, problems
 from swapchain.scenario.load import load_scenario
@@ -206,6 +206,24 @@ def test_a_signal_to_the_zone_with_all_the_nodes_stops_the_others_only_if_they_c
     assert cluster.map.stopping == stops
 
 
+def stakes_in(map, councils, **by_field):
+    """Each host has all that the map asks of it, but for the fields that are given by rank."""
+    kept, holders = map.kept, map.rewinding.holders
+    if kept and kept.generation == map.generation:
+        holders = {origin: [origin, *choose(map, 3, map.ranks, [origin])] for origin in map.ranks}
+    decided, stakes = Decided(8, replace(map, phase="running"), councils), {}
+    for rank, life in map.lives.items():
+        ledgers = tuple(shard.number for shard in map.shards if rank in shard.copies)
+        parcels = tuple((kept, origin) for origin, ranks in holders.items() if rank in ranks)
+        odd = {field: values[rank] for field, values in by_field.items() if rank in values}
+        stakes[rank] = replace(Stake(life, True, ledgers=ledgers, parcels=parcels, decided=decided), **odd)
+    return stakes
+
+
+def can_lose(map, councils, **by_field):
+    return tolerance(stakes_in(map, councils, **by_field))
+
+
 SPREAD = [(rank, (rank + 3) % 9, (rank + 6) % 9) for rank in range(9)]
 NO_MAJORITY = "if zone A were lost now, no majority would be left"
 NO_COPY = "if zone A were lost now, some ledgers might have no whole copy left"
@@ -228,20 +246,23 @@ NO_COPY = "if zone A were lost now, some ledgers might have no whole copy left"
         (with_copies(zoned(".."), (0, 1)), [range(2)], Tolerance()),
         (with_copies(zoned("....", lives={0: 1, 1: 1, 2: 1}), (0, 1, 2)), [range(4)], Tolerance()),
         (
-            with_copies(zoned("AAABC", rewinds=True), *((rank,) for rank in range(5))),
+            with_copies(
+                zoned("AAABC", rewinds=True, kept=Saved(0, 100, (*range(5),))),
+                *((rank,) for rank in range(5)),
+            ),
             [(0, 3, 4)],
             Tolerance(1, 1, ("A", "B", "C")),
         ),
     ],
 )
 def test_what_a_cluster_can_lose(map, councils, expected):
-    assert tolerance(map, councils) == expected
+    assert can_lose(map, councils) == expected
 
 
 def test_a_copy_that_is_not_whole_counts_for_nothing():
     map = with_copies(zoned("ABC"), (0, 1, 2))
     filling = replace(map, shards=(replace(map.shards[0], whole=False),))
-    assert tolerance(filling, [range(3)]) == Tolerance(0, 0, ("B", "C"), (NO_COPY,))
+    assert can_lose(filling, [range(3)]) == Tolerance(0, 0, ("B", "C"), (NO_COPY,))
 
 
 def test_a_run_that_has_lost_a_machine_has_fewer_copies_until_its_next_checkpoint():
@@ -249,19 +270,19 @@ def test_a_run_that_has_lost_a_machine_has_fewer_copies_until_its_next_checkpoin
     map = with_copies(zoned("AABBCC", rewinds=True, lives=dict.fromkeys(left, 1)), *zip(left))
     holders = {origin: [1, 3, 5] if origin % 2 else [0, 4] for origin in range(6)}
     map = replace(map, generation=2, kept=Saved(1, 100, (*range(6),)), rewinding=Rewinding(holders))
-    assert tolerance(map, [left]).machines == 1
-    assert tolerance(replace(map, kept=Saved(2, 200, (*left,))), [left]).machines == 2
+    assert can_lose(map, [left]).machines == 1
+    assert can_lose(replace(map, kept=Saved(2, 200, (*left,))), [left]).machines == 2
 
 
 def test_a_zone_that_is_lost_already_is_not_among_those_that_may_be():
     map = with_copies(zoned("AAABC", lives={3: 1, 4: 1}), (3, 4))
-    assert tolerance(map, [(3, 4)]).zones == ()
+    assert can_lose(map, [(3, 4)]).zones == ()
 
 
 def test_a_machine_that_names_no_zone_may_be_in_any():
     """Its host has an older hosts file. The check passes, or zones could not be added host by host."""
     map = with_copies(zoned("A.ABC"), (0, 3, 4))
-    assert tolerance(map, [range(5)]) == Tolerance(2, 2, ("B", "C"))
+    assert can_lose(map, [range(5)]) == Tolerance(2, 2, ("B", "C"))
 
 
 @pytest.mark.parametrize(
@@ -271,26 +292,62 @@ def test_a_machine_that_names_no_zone_may_be_in_any():
 def test_a_run_is_not_said_to_bear_a_zone_that_it_would_wait_for(layout, voters, zones):
     """Zone A has few voters, but may have half of the machines. It is one of only two, or not all of it is named."""
     map = with_copies(zoned(layout, rewinds=True, phase="running"), *zip(range(8)))
-    assert tolerance(map, [voters]).zones == zones
+    assert can_lose(map, [voters]).zones == zones
 
 
 @pytest.mark.parametrize(
-    ("layout", "can_lose", "line"),
+    ("of_hosts", "health"),
     [
-        ("ABC", Tolerance(1, 1, ("A", "B", "C")), "any one machine, or any one of the 3 zones"),
-        ("ABC", Tolerance(0, 0, ("B", "C"), (NO_COPY,)), "zone B or C"),
-        ("...", Tolerance(2, 3), "any 2 machines, or 3 that follow one another in the hosts file"),
-        ("...", Tolerance(), "no machine"),
-        ("...", Tolerance(0, 0, ("B", "C")), "zone B or C"),
+        ({"life": {2: 2}}, Health()),
+        ({"votes": {2: False}}, Health()),
+        ({"is_sound": {2: False}}, Health()),
+        ({"misses": {1: (2,)}}, Health()),
+        ({}, Health(cut_off=True)),
+        ({}, Health(flapping=True)),
     ],
 )
-def test_status_goes_by_the_latest_host_and_its_check_fails_on_a_shortfall(layout, can_lose, line):
+def test_a_voter_that_cannot_be_relied_on_counts_as_lost_already(of_hosts, health):
+    map = with_copies(zoned("ABCABC"), (0, 1, 2))
+    assert can_lose(replace(map, health={2: Health(slow=True)}), [range(3)]).zones == ("A", "B", "C")
+    found = can_lose(replace(map, health={2: health}), [range(3)], **of_hosts)
+    assert (found.machines, found.zones) == (0, ("C",)) and NO_MAJORITY in found.shortfalls
+
+
+def test_a_machine_that_is_back_empty_is_no_copy_of_a_shard_that_is_away():
+    map = with_copies(zoned("......", lives=dict.fromkeys(range(1, 6), 1)), (0, 1, 2))
+    map = replace(map, shards=(replace(map.shards[0], state="away"),))
+    assert can_lose(map, [range(1, 6)]).machines == 1
+    assert can_lose(map, [range(1, 6)], ledgers={1: ()}).machines == 0
+
+
+def test_a_run_that_is_not_at_work_can_lose_nothing():
+    map = with_copies(zoned("ABC", rewinds=True, phase="waiting"), *zip(range(3)))
+    assert can_lose(map, [range(3)]).machines == 1
+    assert (
+        can_lose(map, [range(3)], decided=dict.fromkeys(range(3), Decided(9, map, [range(3)]))) == Tolerance()
+    )
+
+
+@pytest.mark.parametrize(
+    ("layout", "copies", "answering", "line", "shortfalls"),
+    [
+        ("ABC", (0, 1, 2), 3, "any one machine, or any one of the 3 zones", 0),
+        ("ABC", (0, 1, 2), 2, "no machine", 4),
+        ("ABCA", (0, 3), 4, "any one machine, or zone B or C", 1),
+        (".........", (0, 3, 6), 9, "any 2 machines, or 4 that follow one another in the hosts file", 0),
+    ],
+)
+def test_status_goes_by_the_latest_map_and_the_hosts_that_answer_and_its_check_fails_on_a_shortfall(
+    layout, copies, answering, line, shortfalls
+):
     machines = tuple(Machine("alder", port, zone=zone.strip(".")) for port, zone in enumerate(layout))
-    told = (7, Tolerance(2, 2, (), (NO_MAJORITY,))), (8, can_lose), None
-    statuses = {r: HostStatus("running", 0, 1, 0, 0, 0, 0, 0, 0, can_lose=its) for r, its in enumerate(told)}
+    map, voters = with_copies(zoned(layout), copies), range(0, 9, 2) if len(layout) == 9 else range(3)
+    stakes = stakes_in(map, [voters], decided={0: Decided(7, map, [[0]]), 2: None})
+    statuses = {r: HostStatus("running", 0, 1, 0, 0, 0, 0, 0, 0, stake=stakes[r]) for r in range(answering)}
     view = overview(load_scenario("demo"), machines, statuses)
     assert f"Can lose  {line}" in describe(view)
-    assert tuple(problem for problem in problems(view) if "zone" in problem) == can_lose.shortfalls
+    assert tuple(problem for problem in problems(view) if "zone" in problem) == view.can_lose.shortfalls
+    assert len(view.can_lose.shortfalls) == shortfalls
 
 
 def name_zones(fleet, layout):

@@ -3,7 +3,6 @@
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 from functools import reduce
-from operator import itemgetter
 from typing import Any, Final, Literal
 
 from msgspec import Struct
@@ -12,7 +11,7 @@ from swapchain.cluster.config import Machine
 from swapchain.cluster.control.api import HostStatus
 from swapchain.cluster.control.census import STARTING
 from swapchain.cluster.learnt import Learnt
-from swapchain.cluster.tolerance import Tolerance
+from swapchain.cluster.tolerance import Tolerance, tolerance
 from swapchain.formats.scenario_model import Scenario
 from swapchain.monitor.waiting import waiting_for
 from swapchain.scenario.faults import fault_table
@@ -104,18 +103,14 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
         acknowledged=[loss for loss in learnt.losses if loss not in learnt.unacknowledged()],
         armed=dict(armed),
         zones={str(machine): machine.zone for machine in machines if machine.zone and not machine.drained},
-        can_lose=_latest_tolerance(shares),
+        can_lose=tolerance(
+            {rank: its.stake for rank, its in statuses.items() if its.stake and not its.stuck}
+        ),
     )
 
 
 def learnt_by(shares: Collection[HostStatus]) -> Learnt:
     return reduce(Learnt.merged, (status.learnt for status in shares))
-
-
-def _latest_tolerance(shares: Collection[HostStatus]) -> Tolerance:
-    """If no host has a leader, the cluster can lose nothing more."""
-    told = (status.can_lose for status in shares if status.can_lose)
-    return max(told, key=itemgetter(0), default=(0, Tolerance()))[1]
 
 
 def _ever_delivered(shares: Collection[HostStatus]) -> int:

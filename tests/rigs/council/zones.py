@@ -1,7 +1,7 @@
 """Schedules in which a whole zone is lost with its disks, again and again.
 
 The simulated hosts run the real council, the real decisions of a cluster that is up, and the real owners of shards.
-A zone goes as soon as the leader's map says that it may. The checks do not rely on that word, but on who is left.
+A zone goes as soon as `status` would say that it may. The checks do not rely on that word, but on who is left.
 """
 
 from collections import Counter
@@ -12,10 +12,12 @@ from rigs.cluster.up_decisions import SimulatedHosts, sound_report
 from rigs.council.schedules import Storm
 from rigs.council.world import World
 
-from swapchain.cluster.copies.messages import Ack
+from swapchain.cluster.copies.holdings import Holdings
+from swapchain.cluster.copies.messages import Ack, Batch, Stamp
 from swapchain.cluster.copies.owner import Owner
 from swapchain.cluster.map import ServingReport, ShardReport
-from swapchain.cluster.tolerance import tolerance
+from swapchain.cluster.tolerance import stake_of, tolerance
+from swapchain.storage.store import NumberedWrite
 
 # Each letter is a line of a hosts file. Small letters stand for racks that the file does not name.
 LAYOUTS = (
@@ -34,8 +36,10 @@ class ZonedHosts(SimulatedHosts):
         self.world = None
         self._owners = {}  # by life, number and epoch
         self._linked_at = {}
+        self.holdings = {}  # by rank
 
     def started(self, host):
+        self.holdings[host.rank] = Holdings(host.rank, {})
         return ServingReport(1, zone=self.zones[host.rank])
 
     def applied(self, host):
@@ -43,18 +47,34 @@ class ZonedHosts(SimulatedHosts):
         if council.reporter.right_until > float("-inf"):
             report = sound_report(council.state, host.rank, life)
             shards = tuple(self._own(host, council.state.shard(its.number)) for its in report.shards)
+            misses = tuple(rank for rank in council.state.lives if not self.world.are_wired(host.rank, rank))
+            overdue = any(s.rank == host.rank and s.unwanted for s in council.state.shards)
+            report = replace(report, misses=misses, mended=not misses, overdue=overdue)
             council.report(replace(report, zone=self.zones[host.rank], shards=shards))
+
+    def has_run(self, rank, node):
+        """In its present life."""
+        life = self.world.hosts[rank].council.replica.life
+        return any(key[0] == life and node in owner.shard.nodes for key, owner in self._owners.items())
 
     def _own(self, host, shard):
         """A holder that is up answers at once, and is whole a little later."""
         key, now = (host.council.replica.life, shard.number, shard.epoch), self.now()
-        owner = self._owners.setdefault(key, Owner(shard, 0))
+        if (owner := self._owners.get(key)) is None:
+            owner = self._owners[key] = Owner(shard, 0)
+            self.holdings[host.rank].own(shard)
         owner.tick(host.council.state, now)
         batch = owner.next_batch()
         for link in owner.receivers():
-            if holder := self.world.hosts[link.rank].council:
-                since = self._linked_at.setdefault((link, holder.replica.life), now)
-                owner.acknowledge(link, Ack(batch, now > since + _FILLS_IN_S), now)
+            if (holder := self.world.hosts[link.rank].council) and self.world.are_wired(host.rank, link.rank):
+                holdings, first = self.holdings[link.rank], shard.nodes[0]
+                if (line := (link, holder.replica.life)) not in self._linked_at:
+                    self._linked_at[line], writes = now, [*map(NumberedWrite.none, shard.nodes)]
+                    holdings.take(Batch(batch, writes, Stamp(epoch=shard.epoch), shard.nodes))
+                    holdings.gaps[first] = 1, 1
+                if now > self._linked_at[line] + _FILLS_IN_S:
+                    holdings.filled(first, (1, 1))
+                owner.acknowledge(link, Ack(batch, holdings.is_whole(shard)), now)
         ready = bool(owner.confirmed)
         return ShardReport(shard.number, shard.epoch, ready=ready, wants=owner.wants, whole=owner.whole())
 
@@ -85,9 +105,22 @@ class Zones(World):
             for s in self.decided.state.shards
         )
 
+    def are_wired(self, one, other):
+        return self.cuts.isdisjoint([(one, other), (other, one)])
+
+    def can_lose(self):
+        """As `status` would say just now."""
+        stakes = {}
+        for host in (host for host in self.up() if host.held is None):
+            council, holdings = host.council, self.user.holdings[host.rank]
+            stake = stakes[host.rank] = stake_of(
+                council, council.reporter.body, self.now * host.rate + host.offset
+            )
+            stake.ledgers = holdings.enough_for_an_heir(council.state)
+        return tolerance(stakes)
+
     def says_that_any_zone_may_go(self):
-        map, seats = self.decided.state, self.decided.seats
-        can_lose = tolerance(map, [voters for voters in (seats.voters, seats.former) if voters])
+        can_lose = self.can_lose()
         if self.layout.islower():
             return can_lose.lines >= len(self.layout) // 3
         return {*can_lose.zones} == {*self.layout} and not can_lose.shortfalls

@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 from swapchain.cluster.config import Machine, RunOptions
 from swapchain.cluster.control.census import Phase
 from swapchain.cluster.learnt import Learnt
-from swapchain.cluster.tolerance import Tolerance
+from swapchain.cluster.tolerance import Stake
 from swapchain.formats.folder import EngineFacts, FaultEvent
 from swapchain.formats.scenario_model import Fault
 
@@ -74,7 +74,7 @@ class HostStatus(Struct):
     learnt: Learnt = Learnt()
     held: dict[int, list[int]] = {}  # by fault, the nodes that it keeps from running
     armed: dict[int, list[int]] = {}  # by fault, the nodes at which it still waits for its moment
-    can_lose: tuple[int, Tolerance] | None = None  # with the last entry of the council's log that it is by
+    stake: Stake | None = None
 
 
 class Inject(Struct, tag=True):

@@ -65,6 +65,17 @@ class Holdings:
     def is_whole(self, shard: Shard) -> bool:
         return not self.gaps or self.gaps.keys().isdisjoint(shard.nodes)
 
+    def enough_for_an_heir(self, map: Map) -> tuple[int, ...]:
+        """The numbers of the shards that could go on from this machine's copy alone. For any thread."""
+        return tuple(s.number for s in map.shards if self._rank in s.copies and self._vouches_for_all_of(s))
+
+    def _vouches_for_all_of(self, shard: Shard) -> bool:
+        if shard.rank == self._rank and all(self._vouched.get(node) == shard.epoch for node in shard.nodes):
+            return True
+        copies = [self.copies.get(node) for node in shard.nodes]
+        vouched = all(copy and self.tip(copy.stamp, copy.writes[-1]).vouched for copy in copies)
+        return vouched and self.is_whole(shard)
+
     def does_its_part(self, map: Map) -> bool:
         """Whether the machine can take copies, has those that it is listed for, and has listed enough for its shards.
 

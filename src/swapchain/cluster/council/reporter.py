@@ -14,7 +14,7 @@ _MISSED_ANSWERS: Final = 2  # after which it looks for another leader
 class Reporter(Generic[S, C, R]):
     def __init__(self, replica: Replica[S, C, R], body: R) -> None:
         self.right_from = self.right_until = float("-inf")
-        self._replica, self._body = replica, body
+        self._replica, self.body = replica, body
         self._commit, self._commit_from = 0, float("-inf")  # the last that it has reported, and since when
         self._latest = (NO_TERM, 0.0)  # the term and stamp of an answer
         self._leader: int | None = None  # that sent it
@@ -30,8 +30,8 @@ class Reporter(Generic[S, C, R]):
         return self._leader if now - self._answered_at < borne_s else None
 
     def report(self, body: R) -> None:
-        if body != self._body:
-            self._body = body
+        if body != self.body:
+            self.body = body
             self.hurry()
 
     def hurry(self) -> None:
@@ -50,7 +50,7 @@ class Reporter(Generic[S, C, R]):
             self._report_at, self._sound = now + self._pause_s(now), replica.is_sound(now)
             if (commit := replica.log.applied.index) != self._commit:
                 self._commit, self._commit_from = commit, now
-            report = Report(self._body, now, *self._latest, commit, self._gap, self._sound, self._joined)
+            report = Report(self.body, now, *self._latest, commit, self._gap, self._sound, self._joined)
             for rank in self._receivers(now):
                 replica.send(rank, report)
 

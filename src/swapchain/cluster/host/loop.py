@@ -256,9 +256,9 @@ class MachineHost(ABC):
             connection.send(self._config.scenario.seals or ())
         elif isinstance(request, GetStatus):
             status = self._commands.status(request, self._status())
+            status.stake = self._seat.stake()
             for service in self._services:
                 service.status(status)
-            status.can_lose = self._seat.tolerance()
             connection.send(status)
         elif isinstance(request, Inject | Heal):
             connection.send(self._commands.pass_on(request))

@@ -24,7 +24,7 @@ from swapchain.cluster.host.joined import Joined
 from swapchain.cluster.host.roll_call import RollCall
 from swapchain.cluster.map import Map, Report
 from swapchain.cluster.net.tls import derive
-from swapchain.cluster.tolerance import Tolerance, tolerance
+from swapchain.cluster.tolerance import Stake, stake_of
 from swapchain.files.space import succeeds
 
 
@@ -55,15 +55,10 @@ class Seat:
             return ""
         return f"{self._joined.path} says which machines had joined. A new run needs a new --key and --out"
 
-    def tolerance(self) -> tuple[int, Tolerance] | None:
-        """As in `HostStatus`. For any thread."""
-        if (member := self.member) is None or now() > member.right_until:
-            return None
-        applied = member.council.replica.log.applied
-        if not applied.state.shards:
-            return None
-        councils = [voters for voters in (applied.seats.voters, applied.seats.former) if voters]
-        return applied.index, tolerance(applied.state, councils)
+    def stake(self) -> Stake | None:
+        """For any thread."""
+        member = self.member
+        return stake_of(member.council, member.council.reporter.body, now()) if member else None
 
     def has_a_right(self) -> bool:
         return self.member is not None and now() < self.member.right_until

@@ -25,9 +25,11 @@ class CopyService(Service):
         return bool(self._holder.keeper.failure) or self._holder.keeper.hangs()
 
     def status(self, status: HostStatus) -> None:
-        map, rank = self.feed.map(), self.config.rank
+        map, rank, holdings = self.feed.map(), self.config.rank, self._holder.keeper.holdings
+        if status.stake:
+            status.stake.ledgers = holdings.enough_for_an_heir(map)
         if status.phase == "running" and not status.disk_full:  # which is shown as such
-            status.filling |= not self._holder.keeper.holdings.does_its_part(map)
+            status.filling |= not holdings.does_its_part(map)
         if rank == min(map.fit(), default=None):  # the machines that are not fit may not know it
             status.warnings += [
                 f"No copies are kept on {self.config.name([other])}, since {reason}."
