@@ -8,7 +8,7 @@ zone. Where no zones are named, they are those within a third of the hosts file,
 """
 
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Container, Iterable, Mapping, Sequence, Set
 from itertools import combinations, starmap
 from typing import Final
 
@@ -112,6 +112,21 @@ def exchange(
             if gain > (0, False):
                 offers.append((gain, member, rank))
     return max(offers)[1:] if offers else None
+
+
+def left_out(
+    misses: Mapping[int, Iterable[int]], working: Container[int], holders: Collection[Set[int]] = ()
+) -> set[int]:
+    """The rest all reach each other. Of two that do not, one without work is left out, or else the more missed.
+
+    Before all that, the last of each set of `holders` stays.
+    """
+    left = dict(misses)
+    while cuts := [(rank, other) for rank, others in left.items() for other in others if other in left]:
+        involved, missed = Counter(rank for cut in cuts for rank in cut), Counter(other for _, other in cuts)
+        last = {rank for ranks in holders if len(there := ranks & left.keys()) == 1 for rank in there}
+        del left[max(involved, key=lambda r: (r not in last, r not in working, involved[r], missed[r], r))]
+    return misses.keys() - left.keys()
 
 
 def next_voters(

@@ -14,10 +14,9 @@ from typing import NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
-from swapchain.cluster.choosing import ZONES_FOR_A_MAJORITY
+from swapchain.cluster.choosing import ZONES_FOR_A_MAJORITY, left_out
 from swapchain.cluster.council.core import Council
 from swapchain.cluster.council.records import Standing
-from swapchain.cluster.decisions.absences import left_out
 from swapchain.cluster.map import Map, Report, RewindingReport, Saved, ServingReport
 
 

@@ -1,7 +1,6 @@
 """Which machines the leader does without, in a cluster of either kind."""
 
-from collections import Counter
-from collections.abc import Collection, Container, Iterable, Mapping, Set
+from collections.abc import Mapping
 from typing import Final, TypeVar
 
 from swapchain.cluster.council.rules import View
@@ -26,18 +25,3 @@ def told_to_stop(map: Map, reports: Mapping[int, Report]) -> tuple[int, ...]:
     return tuple(
         sorted({rank for rank, its in reports.items() if its.stopping} | {*map.left} - reports.keys())
     )
-
-
-def left_out(
-    misses: Mapping[int, Iterable[int]], working: Container[int], holders: Collection[Set[int]] = ()
-) -> set[int]:
-    """The rest all reach each other. Of two that do not, one without work is left out, or else the more missed.
-
-    Before all that, the last of each set of `holders` stays.
-    """
-    left = dict(misses)
-    while cuts := [(rank, other) for rank, others in left.items() for other in others if other in left]:
-        involved, missed = Counter(rank for cut in cuts for rank in cut), Counter(other for _, other in cuts)
-        last = {rank for ranks in holders if len(there := ranks & left.keys()) == 1 for rank in there}
-        del left[max(involved, key=lambda r: (r not in last, r not in working, involved[r], missed[r], r))]
-    return misses.keys() - left.keys()

@@ -9,8 +9,8 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from swapchain.cluster.choosing import left_out
 from swapchain.cluster.council.rules import View
-from swapchain.cluster.decisions.absences import left_out
 from swapchain.cluster.decisions.slowness import with_slowness
 from swapchain.cluster.health import SOUND, Health
 from swapchain.cluster.map import Map, ServingReport, Shard, ShardReport

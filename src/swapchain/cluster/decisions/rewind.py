@@ -16,10 +16,10 @@ from typing import Final
 from msgspec import json
 from msgspec.structs import replace
 
-from swapchain.cluster.choosing import may_fail_together
+from swapchain.cluster.choosing import left_out, may_fail_together
 from swapchain.cluster.config import Move
 from swapchain.cluster.council.rules import View
-from swapchain.cluster.decisions.absences import SILENCE_IN_A_STOP, left_out, told_to_stop
+from swapchain.cluster.decisions.absences import SILENCE_IN_A_STOP, told_to_stop
 from swapchain.cluster.decisions.placer import Place
 from swapchain.cluster.map import Ending, Map, Record, RewindingReport, Saved, Shard
 from swapchain.cluster.tolerance import are_enough_for_a_run
