@@ -1,7 +1,7 @@
 """Makes the archives of one format. Run it with the Python of an installed release.
 
-Those are 2da377c for format 1, 08233b4 for 4, a64d9e7 for 5, df732b1 for 6 and ae2e4e60 for 7. Release 0.5.0, which is
-f01f8214, also wrote format 7, so its folder has the version in its name.
+Those are 2da377c for format 1, 08233b4 for 4, a64d9e7 for 5, df732b1 for 6, ae2e4e60 for 7 and 667fe275 for 8.
+Release 0.5.0, which is f01f8214, also wrote format 7, so its folder has the version in its name.
 With some of `faulted`, `three`, `returned`, `five`, `forked`, `policy`, `backup` and `purified` as arguments, it makes
 only those.
 
@@ -295,7 +295,8 @@ def main():
     later = (
         [returned, five] * (FORMAT >= 5)
         + [forked, policy] * (FORMAT == 6)
-        + [backup, purified] * (FORMAT >= 7)
+        + [backup] * (FORMAT >= 7)
+        + [purified] * (__version__ == "0.5.0")
     )
     for make in (faulted, *[three] * (FORMAT < 7), *later):
         if make.__name__ in sys.argv or not sys.argv[1:]:

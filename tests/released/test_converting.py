@@ -32,6 +32,8 @@ CLUSTERS = [
     "format7/returned",
     "format7-0.5.0/five",
     "format7-0.5.0/returned",
+    "format8/five",
+    "format8/returned",
 ]
 WEST = "5.db"
 # The process ends, as in a crash, just before it makes its so-manyth change to a folder's list of files.

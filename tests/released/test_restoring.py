@@ -13,7 +13,11 @@ from rigs.stored_folders import (
 from swapchain.client import connect
 
 
-@pytest.mark.parametrize("stored", [RELEASED / "format7", RELEASED / "format7-0.5.0"], ids=["0.4.0", "0.5.0"])
+@pytest.mark.parametrize(
+    "stored",
+    [RELEASED / "format7", RELEASED / "format7-0.5.0", RELEASED / "format8"],
+    ids=["0.4.0", "0.5.0", "0.6.0"],
+)
 @pytest.mark.parametrize(("source", "machines"), [("file", 0), ("file", 1), ("folder", 2)])
 def test_it_comes_up_whole(rig, stored, source, machines):
     """With no machines, it has no hosts file."""

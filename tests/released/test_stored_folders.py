@@ -16,7 +16,7 @@ from rigs.stored_folders import (
 import swapchain
 from swapchain.client import connect
 
-FORMATS = ["format1", "format4", "format5", "format6", "format7", "format7-0.5.0"]
+FORMATS = ["format1", "format4", "format5", "format6", "format7", "format7-0.5.0", "format8"]
 RUNS = [(stored, name) for stored in FORMATS for name in ("sim", "up", "killed", "faulted", "checkpoint")]
 RUNS += [(stored, "shared") for stored in FORMATS[1:]]
 # The rest of a summary tells of the audit itself, or is new.
