@@ -1,4 +1,4 @@
-"""`@pytest.mark.needs("spin", "gcc")` skips a test where a program is missing. With CI=true, the test fails instead."""
+"""`@pytest.mark.needs("spin", "gcc")` skips a test where a program is missing. With CI=true, any skip is a failure."""
 
 import os
 import resource
@@ -47,6 +47,12 @@ def pytest_runtest_setup(item):
     for marker in item.iter_markers("needs"):
         for program in marker.args:
             if shutil.which(program) is None:
-                (pytest.fail if os.environ.get("CI") == "true" else pytest.skip)(
-                    f"{program} is not installed"
-                )
+                pytest.skip(f"{program} is not installed")
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport():
+    report = yield
+    if report.skipped and not hasattr(report, "wasxfail") and os.environ.get("CI") == "true":
+        report.outcome, report.longrepr = "failed", f"CI must run every test. {report.longrepr[-1]}"
+    return report
