@@ -62,7 +62,7 @@ def test_the_writes_come_back_from_any_number_on(store):
 def test_reading_on_in_steps_gives_every_entry_once(store):
     count, frames = 0, []
     for until in range(0, 10 * COUNT + 400, 395):
-        for count, runs in store.runs_after(count, until):  # noqa: B007, B020
+        for (count, _), runs in store.runs_after(count, until):  # noqa: B007, B020
             frames += [Frame(run.peer, run.stream, run.first, run.decoded()) for run in runs]
         assert count == min(until // 10, COUNT)
     assert fold(frames) == fold(store.frames())
@@ -112,7 +112,7 @@ def test_a_long_disk_of_format_1_and_what_it_set_aside_open_whole(tmp_path):
     for read_only in (True, False, True):
         with closing(Store(path, read_only=read_only)) as store:
             assert held(store) == writes
-            assert [count for count, _ in store.runs_after(1000)][-1] == len(writes)
+            assert [count for (count, _), _ in store.runs_after(1000)][-1] == len(writes)
     with closing(Store(path)) as store:
         store.roll_back(3, now=30_000)
         assert held(store) == [(2, writes[1][1])]

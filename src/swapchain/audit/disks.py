@@ -19,7 +19,7 @@ from swapchain.files.presence import exists
 from swapchain.storage.last_write import LastWrite
 from swapchain.storage.packing import Run
 from swapchain.storage.soundness import expect, is_damage
-from swapchain.storage.store import Store
+from swapchain.storage.store import NO_WRITE, Store
 from swapchain.storage.write_log import LogReader
 
 _BATCH: Final = 50_000  # entries
@@ -34,7 +34,7 @@ def read_disk(
     state notes if it is gone, damaged, or older than its site left it. A `live` one may be written meanwhile.
     """
     trace_state.disk, (count, time) = exists(path), trace_state.last_write
-    trace_state.last_write = 0, -1
+    trace_state.last_write = NO_WRITE
     if not trace_state.disk:
         return
     last_write = LastWrite(path).read()  # first, since the site may be writing
@@ -48,17 +48,19 @@ def read_disk(
                 store.check()
                 expect(bool(logged or path.stat().st_size), "it has been emptied")
                 expect(store.holds(last_write), "it is older than its site left it")
-            if not count or store.time_of(count) != time:
-                count, trace_state.reading = 0, reading
+            if time < 0 or store.time_of(count) != time:
+                (count, time), trace_state.reading = NO_WRITE, reading
             batch, size = list[Run](), 0
             for last, runs in store.runs_after(count, until - 1):
+                if live and store.time_of(count) != time:
+                    break  # it has just been set back, so these writes do not follow the ones before
                 batch += runs
-                count, size = last, size + sum(run.count for run in runs)
+                (count, time), size = last, size + sum(run.count for run in runs)
                 if size >= _BATCH:
                     yield _rows(batch, trace_state)
                     batch, size = [], 0
             yield _rows(batch, trace_state)
-            trace_state.last_write = count, store.time_of(count)
+            trace_state.last_write = count, time
     except Exception as error:
         if not (is_damage(error) or isinstance(error, DatabaseError | BadInput)):
             raise

@@ -79,7 +79,7 @@ class Index:
             self._writes = self._packed
             self._recent.clear()
             self._ahead.clear()
-        for self._writes, runs in store.runs_after(self._writes, summaries=True):  # noqa: B020
+        for (self._writes, _), runs in store.runs_after(self._writes, summaries=True):  # noqa: B020
             for run in runs:
                 self._recent[run.peer, run.stream].append(run)
                 packing.extend(self._outlines, run)

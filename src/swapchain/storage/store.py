@@ -304,21 +304,21 @@ class Store:
 
     def runs_after(
         self, count: int, until: int = _ANY_TIME, summaries: bool = False
-    ) -> Iterator[tuple[int, list[Run]]]:
+    ) -> Iterator[tuple[Position, list[Run]]]:
         """What the writes after the first so many hold, as far as they began by `until`.
 
-        Many writes come at a time, with the number of the last.
+        Many writes come at a time, with the number and the time of the last.
         """
         while True:
             with self._transaction():
                 last, times, parts = self._pack_after(count)
             if times and last - len(times) == count and times[-1] <= until:
-                count, runs = last, [run for part in parts for run in packing.runs_in(*part)]
+                count, time, runs = last, times[-1], [run for part in parts for run in packing.runs_in(*part)]
             elif writes := list(takewhile(lambda write: write[0] <= until, self.next_writes(count))):
-                count, runs = count + len(writes), _runs_of(writes)
+                count, time, runs = count + len(writes), writes[-1][0], _runs_of(writes)
             else:
                 return
-            yield count, [run for run in runs if summaries or run.stream != SUMMARIES]
+            yield (count, time), [run for run in runs if summaries or run.stream != SUMMARIES]
 
     def last_packed(self) -> int:
         """How many writes are in packs."""
