@@ -7,8 +7,6 @@ import gc
 import os
 import sys
 import traceback
-from contextlib import suppress
-from io import TextIOWrapper
 from typing import Annotated
 
 import typer
@@ -30,6 +28,7 @@ from swapchain.cli import (
     tokens,
 )
 from swapchain.cli.start_up import started_up
+from swapchain.cli.streams import outlast_readers
 from swapchain.compiled import HOW_TO_COMPILE, is_compiled
 from swapchain.failures import explain, is_bad_input
 from swapchain.own_process import flush_output
@@ -102,18 +101,16 @@ def main() -> None:
 
 def _run_command() -> None:
     make_expendable()
-    if isinstance(sys.stdout, TextIOWrapper):
-        sys.stdout.reconfigure(errors="backslashreplace")  # as on standard error, any name can be printed
+    outlast_readers()
     try:
         with started_up():
             app(prog_name="swapchain")
     except Exception as error:
         message = explain(error)
-        with suppress(OSError):  # standard error may be a file on the disk that is full
-            if message is None:
-                traceback.print_exc()
-            else:
-                typer.echo(f"swapchain: {message}", err=True)
+        if message is None:
+            traceback.print_exc()
+        else:
+            typer.echo(f"swapchain: {message}", err=True)
         # Python's own status for a crash, 1, would read as a broken promise.
         sys.exit(2 if is_bad_input(error) else 3)
     finally:
