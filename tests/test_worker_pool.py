@@ -1,4 +1,4 @@
-"""Ctrl-C, as a terminal sends it to a command and all its workers."""
+"""A pool of workers ends in order at a Ctrl-C to the whole command, and when one worker is killed."""
 
 import os
 import signal
@@ -57,3 +57,45 @@ def test_a_second_ctrl_c_ends_an_audit_and_its_busy_workers(start, tmp_path):
 def test_ctrl_c_does_not_reach_a_worker_that_is_just_starting(start):
     audit = start("at a fork")
     assert (audit.communicate(timeout=HANG_TIMEOUT)[1], audit.returncode) == (b"", 0)
+
+
+_KILLED = """
+import os, signal, sys, threading, time
+from concurrent.futures import BrokenExecutor
+from multiprocessing.connection import Connection
+from swapchain.worker_pool import WorkerPool
+
+def die():
+    os.kill(os.getpid(), signal.SIGKILL)
+
+def send_half(self, data, send=Connection._send):
+    if len(data) > 1 << 20:
+        send(self, data[: 1 << 19])
+        die()
+    send(self, data)
+
+def work(moment):
+    if moment == "busy":
+        die()
+    if moment == "sending":
+        Connection._send = send_half
+        return bytes(4 << 20)
+    if moment == "idle":
+        threading.Timer(0.2, die).start()
+    return os.getpid()
+
+signal.signal(signal.SIGTERM, signal.SIG_IGN)  # as under `run`
+try:
+    with WorkerPool(3, "fork") as pool:
+        pool.submit(work, sys.argv[1]).result()
+        while True:
+            pool.submit(work, "").result()
+            time.sleep(0.05)
+except BrokenExecutor:
+    sys.exit(3)
+"""
+
+
+@pytest.mark.parametrize("moment", ["busy", "sending", "idle"])
+def test_a_pool_ends_with_an_error_if_a_worker_is_killed_while(moment):
+    assert subprocess.run([sys.executable, "-c", _KILLED, moment], timeout=HANG_TIMEOUT).returncode == 3

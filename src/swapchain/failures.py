@@ -4,6 +4,7 @@ import errno
 import resource
 import sqlite3
 import traceback
+from concurrent.futures import BrokenExecutor
 
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.held_folder import with_names
@@ -30,6 +31,8 @@ def _explain(error: BaseException) -> str | None:
         return f"a ledger cannot be used: {error}; check the disk's free space, and `ulimit -n` and `-f`"
     if isinstance(error, RuntimeError) and str(error) == "can't start new thread":
         return _too_many_processes()
+    if isinstance(error, BrokenExecutor):
+        return "a worker process was killed, perhaps for want of memory"
     return "there is not enough memory" if isinstance(error, MemoryError) else None
 
 
