@@ -2,8 +2,8 @@
 
 import os
 from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from concurrent.futures import BrokenExecutor, ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 from copy import copy
 from dataclasses import dataclass
 from operator import call
@@ -16,6 +16,7 @@ import numpy as np
 
 from swapchain.audit.context import RunContext, RunState
 from swapchain.audit.pipeline.checkpoint import LATE_ACTS, Round, RoundExchange, checkpoint_of
+from swapchain.audit.pipeline.checkpoint_file import SCRATCH
 from swapchain.audit.pipeline.exchange import Exchange, Spool
 from swapchain.audit.pipeline.phases import Auditor, Buckets
 from swapchain.audit.pipeline.scratch_rounds import Part, all_but_the_last, needs_rounds
@@ -93,9 +94,11 @@ def last_round(
 
     Unless they are wanted `at_once`, long ledgers are checked in rounds. A round cannot judge a very late record, nor
     know of a later excuse. So their result stands only if all is well, and otherwise everything is checked at once.
+
+    If a worker is killed, as for want of memory, the audit begins again with half as many.
     """
-    started, asked = monotonic(), workers
-    with ExitStack() as stack:
+    started, asked, next_workers = monotonic(), workers, workers
+    with suppress(BrokenExecutor), ExitStack() as stack:
         at_rest, context = stack.enter_context(reading(folder.homes)), RunContext(folder)
         earlier = stack.enter_context(checkpoint_of(context))
         trace_states, totals = earlier.trace_states, earlier.totals
@@ -103,7 +106,7 @@ def last_round(
         if context.facts and context.facts.disk_full and records <= _IN_MEMORY:
             workers = workers or 1  # several would need files for their rows
         workers = workers or default_workers(max(records, sum(state.read for state in trace_states)))
-        buckets = Buckets.for_records(records, workers)
+        buckets, next_workers = Buckets.for_records(records, workers), max(workers // 2, 1)
         tidying: list[Callable[[], None]] = []
         stored: Iterable[Part] = ()
         auditor: Auditor
@@ -145,7 +148,8 @@ def last_round(
             if not in_rounds or (summary.held and not summary.missing and not totals.sums.get(LATE_ACTS)):
                 taken.result()
                 return last
-    return last_round(folder, asked, keep_rows, with_rows=with_rows, at_once=at_once or in_rounds)
+        next_workers, at_once = asked, at_once or in_rounds
+    return last_round(folder, next_workers, keep_rows, with_rows=with_rows, at_once=at_once)
 
 
 def _has_changed(context: RunContext, trace_states: list[TraceState]) -> bool:
@@ -159,4 +163,4 @@ def _has_changed(context: RunContext, trace_states: list[TraceState]) -> bool:
 def _scratch(context: RunContext) -> TemporaryDirectory[str]:
     """Beside the traces if that is allowed: the rows are about as large, and /tmp may be held in memory."""
     allowed = os.access(context.folder.path, os.W_OK) and not context.live
-    return TemporaryDirectory(prefix=".audit-", dir=context.folder.path if allowed else None)
+    return TemporaryDirectory(prefix=SCRATCH, dir=context.folder.path if allowed else None)

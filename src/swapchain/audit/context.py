@@ -22,6 +22,7 @@ from swapchain.formats.records import FIRST_ARRIVAL, OUTSIDE
 from swapchain.formats.scenario_model import micros
 
 _DEADLY: Final = ("kill", "wipe", "rollback")
+_LEAST_WAIT: Final = 50_000  # microseconds
 _STAMP_LEAD: Final = 1000  # the most by which the stamp in an identity can be ahead of its node's clock
 
 _T = TypeVar("_T")
@@ -134,6 +135,15 @@ class RunContext(RunState):
         if facts and facts.load_stopped is not None:
             stop = min(stop, facts.load_stopped)
         return start, max(start, stop)
+
+    @cached_property
+    def usual_wait(self) -> int:
+        """How long a chain keeps a memory unless something holds it up: for a swap, and ten of a link's pairs."""
+        if self.schedule.timelines or not self.link_success.all():
+            return self.fade
+        slowest = (self.least_periods + self.ticks[::2]) / self.link_success
+        wait = 10 * slowest.max(initial=0) + self.swap_times.max() + self.clock_error
+        return int(min(max(wait, _LEAST_WAIT), self.fade))
 
     @cached_property
     def senders(self) -> list[list[tuple[int, int]]]:

@@ -63,7 +63,7 @@ def finish(folder: RunFolder) -> None:
     with checkpoint_of(context, exclusive=True) as checkpoint:
         if not checkpoint.rounds or checkpoint.shared or checkpoint.until > context.facts.end:
             return
-        earlier = max(checkpoint.until, context.window(checkpoint.trace_states)[1] - 20 * context.fade)
+        earlier = max(checkpoint.until, context.window(checkpoint.trace_states)[1] - 20 * context.usual_wait)
         _shorten_ledgers(context, checkpoint, earlier, None)
         _round(context, checkpoint, context.facts.end + 1, None, stopped=True, traces_from=earlier)
         states = [
@@ -118,7 +118,7 @@ def _round(
         with Workers(this_round, totals, workers, load_columns) as pool:
             checkpoint.trace_states = pool.run_phases(checkpoint.trace_states)
         write_results(folder, totals, checkpoint.rounds, 0)
-    checkpoint.end_round(context, until, 1, stopped)
+    checkpoint.end_round(context, checkpoint.trace_states, until, 1, stopped)
     checkpoint.traces_from = traces_from
     save(folder, checkpoint)
 
@@ -168,7 +168,7 @@ def next_round(
         list_contents(context.folder.path, checkpoint.rounds + 1, until, source)
         traces = filter(exists, map(context.folder.trace, nodes))
         _sync_all([*traces, *matching(path, "**/*"), path, path.parent, path.parent.parent])
-    except OSError:  # such as a full disk, which needs the room back
+    except Exception:  # such as a full disk, which needs the room back
         rmtree(path, ignore_errors=True)
         raise
 

@@ -5,7 +5,7 @@ They are used only while every file that the audit read still has its size and t
 
 import hashlib
 from collections.abc import Iterable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import BrokenExecutor, ThreadPoolExecutor
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
@@ -57,7 +57,7 @@ class Saved(Struct):
 def conclude(folder: RunFolder) -> Summary:
     """The audit with which a run ends. It saves a large run's tables, if there is room."""
     started = monotonic()
-    with suppress(OSError):
+    with suppress(OSError, BrokenExecutor):
         live.finish(folder)
     large = sum(trace.stat().st_size for trace in matching(folder.path, "traces/*.trace")) >= _WORTH_SAVING
     evidence = fingerprint(folder) if large else ""

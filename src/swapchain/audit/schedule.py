@@ -16,11 +16,15 @@ _BETWEEN_ROUNDS: Final = (
     0.25  # of that, once they have begun. What no round has read is left to the last audit
 )
 _MOST_OF_ONE: Final = 200_000_000  # in one trace: a ledger may take ten times that to check at once
-LEAST_BYTES: Final = 50_000_000  # that are worth dropping, however full the disk
+MOST_BACKLOG: Final = 4 * MOST_BYTES  # on one machine, at which a run waits for its audit whatever the room
+LEAST_BYTES: Final = 10_000_000  # that are worth dropping, however full the disk
 _SHARE: Final = 0.2  # of the room that the traces could have. A round needs as much again.
 _ROUND_EVERY: Final = 10.0  # wall seconds, from the end of one to the start of the next
 _REST: Final = 4  # or so many times as long as the last took: each round carries all the waiting rows
 _LOOK_EVERY: Final = 1.0
+LEAST_STEP: Final = (
+    1000  # microseconds, for an urgent round. Each checkpoint takes a waiting run a few further
+)
 
 
 class RoundSchedule:
@@ -36,10 +40,12 @@ class RoundSchedule:
         self._ask_for_checkpoint = ask_for_checkpoint
         self._folder, self._traces, self._machines, self._keep = folder, traces, machines, drop is False
         self.inherited = 0  # the bytes of their earlier parts, which lie in other folders until a round
-        self._asked, self._began = bool(drop), monotonic()
+        self.urgent = False  # the run waits for room, so rounds and checkpoints follow each other at once
+        self._asked, self._began, self._resting_until = bool(drop), monotonic(), 0.0
         # The traces' sizes as the last round began.
         self._audited = self._sizes() if exists(folder / "audit") else [0] * len(traces)
         self._until, self._next_look, self._next_round = 0, 0.0, 0.0
+        self._before = self._audited, self._until, self.inherited
         self.round_ended()
 
     def wait_until_large(self) -> None:
@@ -51,10 +57,14 @@ class RoundSchedule:
 
         One that is `needed` for another reason is tried again and again, since a round may be cut short.
         """
-        if self._keep or (now := monotonic()) < self._next_look:
+        now, urgent = monotonic(), self.urgent
+        if self._keep or now < self._resting_until or (now < self._next_look and not urgent):
             return False
         self._next_look = now + _LOOK_EVERY
-        held_up, sizes = (until := limit()) <= self._until, self._sizes()
+        if (held_up := (until := limit()) <= self._until + LEAST_STEP * urgent) and urgent:
+            self._ask_for_checkpoint()
+            return False
+        sizes = self._sizes()
         new = list(map(sub, sizes, self._audited))
         room = max(_SHARE * (disk_usage(self._folder).free + sum(new)), LEAST_BYTES)
         # A checkpoint costs the same however few traces it frees, so it waits for as many as the first round does.
@@ -65,12 +75,21 @@ class RoundSchedule:
             if large or asked:
                 self._ask_for_checkpoint()
             return False
-        if not (large or asked or (now >= self._began + _ROUND_EVERY and needed())):
+        if not (large or asked or urgent or (now >= self._began + _ROUND_EVERY and needed())):
             return False
+        self._before = self._audited, self._until, self.inherited
         self._began, self._audited, self._until, self.inherited = now, sizes, until, 0
         return True
 
+    def round_failed(self) -> None:
+        """Its records are still to be audited, so it is tried again after a rest."""
+        self._audited, self._until, self.inherited = self._before
+        self.round_ended()
+        self._resting_until = self._next_round
+
     def round_ended(self) -> None:
+        if self.urgent:  # on many machines, traces are dropped only behind a checkpoint that has the round
+            self._ask_for_checkpoint()
         now = monotonic()
         self._next_look = now + _LOOK_EVERY
         self._next_round = now + max(_ROUND_EVERY, _REST * (now - self._began))

@@ -47,6 +47,8 @@ class TraceState(Struct):
     reading: int = 0  # the round in which its disk was last read from the start
     busy: int = 0  # memory-microseconds for which it held live halves
     memories: bytes = b""  # the last LOAD of each memory
+    held_since: int = NEVER  # when the oldest half was loaded that has neither ended nor faded
+    longest_lease: int = 0  # from any that it has sent to that one's expiry
 
     def note_gap(self, since: int, until: int) -> None:
         if (since, until) not in self.gaps:
@@ -65,6 +67,8 @@ class TraceState(Struct):
             self.seals.append(int(times[at]))
             if chunk["flags"][at]:  # sealed after a power cut, or on a machine that replaced a lost one
                 self.note_gap(int(times[at - 1]) if at else self.last_time, int(times[at]))
+        leases = np.flatnonzero(kinds == r.LEASE)
+        self.longest_lease = int((chunk["value"][leases] - times[leases]).max(initial=self.longest_lease))
         self.synced |= bool((kinds == r.SYNC).any())
         self.last_time, self.sealed = int(times[-1]), bool(kinds[-1] == r.SEAL)
 

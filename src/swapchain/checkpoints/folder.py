@@ -22,6 +22,7 @@ from zlib import crc32
 from msgspec import Struct, json
 
 import swapchain
+from swapchain.audit.pipeline.checkpoint_file import SCRATCH
 from swapchain.compiled import is_compiled
 from swapchain.errors import BadInput
 from swapchain.files import folder_lock
@@ -146,6 +147,13 @@ class Checkpoints:
     def discard(self, time: int) -> None:
         rmtree(self.path / str(time), ignore_errors=True)
 
+    def give_up(self) -> None:
+        """The run would now start again, so the audit may drop any trace."""
+        (self.path / "kept").unlink(missing_ok=True)
+        sync(self.path)
+        for time in self._times():
+            self.discard(time)
+
     def remove(self) -> None:
         (self.path / "kept").unlink(missing_ok=True)
         rmtree(self.path, ignore_errors=True)
@@ -210,6 +218,8 @@ class Checkpoints:
         for pattern in _OF_THE_LAST_ATTEMPT:
             for file in matching(folder.path, pattern):
                 file.unlink()
+        for scratch in matching(folder.path, f"{SCRATCH}*"):
+            rmtree(scratch, ignore_errors=True)
         if not time:  # no live audit passes a checkpoint, but one may have begun without any
             for name in ("audit", "results"):
                 rmtree(folder.path / name, ignore_errors=True)

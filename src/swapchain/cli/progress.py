@@ -26,6 +26,7 @@ class ProgressLine:
         """With the run's `folder`, it also tells when traces begin to be dropped."""
         self._duration_ms, self._folder, self._began = duration_ms, folder, monotonic()
         self._shown: deque[tuple[float, int]] = deque()  # wall and simulated times
+        self._warned = {""}
         self._console = plain_console(stderr=True)
         columns = (TimeElapsedColumn(), BarColumn(16), TextColumn("{task.description}", markup=False))
         self._bar = Progress(
@@ -44,6 +45,9 @@ class ProgressLine:
             self._bar.stop()
 
     def show_hosts(self, statuses: "list[HostStatus]") -> None:
+        for warning in {status.room_warning for status in statuses} - self._warned:
+            self._warned.add(warning)
+            self._console.print(warning, soft_wrap=True)
         first = min(statuses, key=lambda status: status.phase in ("gathering", "starting", "ready"))
         text = f"{sum(status.delivered for status in statuses):,} delivered"
         if first.phase in ("running", "draining"):

@@ -261,6 +261,10 @@ class Map(Struct, frozen=True):
         """Whether no shard is starting, ending or being handed over."""
         return not self.leaving and not any(s.heirs or s.state in ("starting", "ending") for s in self.shards)
 
+    def is_calm(self) -> bool:
+        """Whether every shard serves, and no host that is there is leaving."""
+        return all(s.state == "serving" for s in self.shards) and self.lives.keys().isdisjoint(self.leaving)
+
     @property
     def is_restarting(self) -> bool:
         """Whether some host that is there has yet to make way for its successor."""

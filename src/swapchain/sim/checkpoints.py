@@ -113,6 +113,13 @@ class SimCheckpoints:
         """That time, or an earlier one to which the run may go back."""
         return min(time, self.kept) if self._on or self.kept else time
 
+    def hurry(self) -> None:
+        """The traces call for a checkpoint. A run that saves no more gives up the one that it went on from."""
+        self.pace.hurry()
+        if self.kept and not self._on:
+            self.files.give_up()
+            self.kept = 0
+
     def due(self, time: int, at_once: bool) -> bool:
         """For the leader. If one is, this makes its folder."""
         if not (self._on and (at_once or monotonic() >= self.pace.due)) or self._copy or time <= self.kept:

@@ -12,11 +12,13 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+from swapchain.audit.room import Forecast
 from swapchain.checkpoints.folder import Checkpoints, is_finished, occupied
 from swapchain.collector import without_collector
 from swapchain.compiled import is_compiled
 from swapchain.files.durable import sync
 from swapchain.files.held_folder import held
+from swapchain.files.space import log
 from swapchain.formats.folder import EngineFacts, FaultEvent, RunFolder
 from swapchain.formats.scenario_model import Fault, Scenario, micros
 from swapchain.formats.trace_sums import add_sums
@@ -201,7 +203,7 @@ class Simulation:
         self, progress: Progress | None = None, drop_traces: bool | None = False, durable: bool = False
     ) -> None:
         scenario, facts, checkpoints = self._scenario, self._facts, self._checkpoints
-        progress = progress if self._team.leads else None
+        progress = self._with_forecast(progress, drop_traces) if progress and self._team.leads else None
         progress = progress if drop_traces is False else self._with_live_audit(progress, drop_traces)
         if self.now:  # it has been loaded
             self._began = time.monotonic()
@@ -247,16 +249,23 @@ class Simulation:
     def on_kill(self, node: int) -> None:
         """The node is about to die, or the run to close. It may be dead already."""
 
+    def _with_forecast(self, progress: Progress, drop_traces: bool | None) -> Progress:
+        forecast = Forecast(self.folder.path, micros(self._scenario.duration_ms), drop_traces is False)
+
+        def step(now: int, delivered: int) -> None:
+            if forecast.look(now):
+                log(forecast.warning)
+            progress(now, delivered)
+
+        return step
+
     def _with_live_audit(self, progress: Progress | None, drop_traces: bool | None) -> Progress:
-        """No round passes the newest checkpoint, so going back to that cuts nothing that has been audited."""
-        hurry = self._checkpoints.pace.hurry if self._checkpoints else lambda: None
         audit = LiveAudit(
-            self.folder, len(self.network.names), drop_traces, self._write_out, self._team, hurry
+            self.folder, len(self.network.names), drop_traces, self._write_out, self._team, self._checkpoints
         )
 
         def step(now: int, delivered: int) -> None:
-            until = now - 2 * self.network.base_timeout
-            audit.step(self._checkpoints.behind(until) if self._checkpoints else until)
+            audit.step(now - 2 * self.network.base_timeout)
             if progress:
                 progress(now, delivered)
 

@@ -61,7 +61,7 @@ class SmallDiskRig(Rig):
     def fill(self, leaving=0):
         disk, filler = self.seen(self.disk), self.seen(self._filler)
         if not filler.exists():
-            until(lambda: self._resize(shutil.disk_usage(disk).used + LEFT_TO_FILL), "the disk has shrunk")
+            until(lambda: self.resize(shutil.disk_usage(disk).used + LEFT_TO_FILL), "the disk has shrunk")
         with filler.open("ab", buffering=0) as file:
             with suppress(OSError):
                 while True:
@@ -69,14 +69,14 @@ class SmallDiskRig(Rig):
             file.truncate(os.fstat(file.fileno()).st_size - leaving)
 
     def make_room(self):
-        assert self._resize(ROOMY)
+        assert self.resize(ROOMY)
         self.seen(self._filler).unlink()
 
     def dismantle(self):
         super().dismantle()
         self._holder.communicate()
 
-    def _resize(self, size):
+    def resize(self, size):
         """False if more than that is in use by now."""
         remount = ["mount", "--options-mode=ignore", "-o", f"remount,size={size}", self.disk]
         return subprocess.run([*self._enter, *remount]).returncode == 0

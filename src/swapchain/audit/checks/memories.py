@@ -38,6 +38,7 @@ _REPORTED: Final = 2
 _EMPTIED: Final = 4
 _INHERITED: Final = 8  # the node has restarted since
 _UNKNOWN: Final = 16  # the real LOAD is lost in a hole in the trace
+_UNCOUNTED: Final = 128  # its time is not in the node's `busy` yet
 
 
 def names_no_memory(records: Rows) -> Rows:
@@ -168,20 +169,30 @@ class TraceChunk:
         claims["peer"], claims["attempt"] = self._loads["b"][self._half[at]], self._loads["c"][self._half[at]]
         return claims
 
-    def close(self, faded_by: int) -> Rows:
-        """The halves that have ended, or that faded before `faded_by`. The rest wait for the next chunk."""
-        halves, loads = self._halves(), self._loads
+    def close(self, faded_by: int, until: int = -NEVER) -> Rows:
+        """The halves that have ended, or that faded before `faded_by`. The rest wait for the next chunk.
+
+        A half that an earlier incarnation has left may stay until it fades. It need not wait for that if a round has
+        read `until` a time at which no lease is left that could name it.
+        """
+        halves, loads, state = self._halves(), self._loads, self._trace_state
         over = (halves["ended_by"] > 0) | (halves["fades"] < faded_by)
+        inherited = self._loaded_in < len(self._boots)
+        leases_end = max(state.boots, default=0) + state.longest_lease + self._context.clock_error
+        left = inherited & ~over & (leases_end < until)
+        is_new = loads["flags"] & _REPORTED == 0
+        uncounted = is_new | (loads["flags"] & _UNCOUNTED > 0)
         carried = pick(loads, self._last)
-        flags = (
-            over * _REPORTED | self._emptied * _EMPTIED | (self._loaded_in < len(self._boots)) * _INHERITED
-        )
-        carried["flags"] |= flags[self._last].astype(np.uint8)
-        self._trace_state.memories = carried.tobytes()
-        halves = pick(halves, over & (loads["flags"] & _REPORTED == 0))
+        flags = (over | left) * _REPORTED | self._emptied * _EMPTIED | inherited * _INHERITED
+        flags |= (uncounted & ~over) * _UNCOUNTED
+        carried["flags"] = carried["flags"] & ~np.uint8(_UNCOUNTED) | flags[self._last].astype(np.uint8)
+        state.memories = carried.tobytes()
+        state.held_since = int(carried["time"][carried["flags"] & _REPORTED == 0].min(initial=NEVER))
         held = np.minimum(halves["ended"], halves["fades"]) - halves["loaded"]
-        self._trace_state.busy += self._failed_time + int(held.sum(where=halves["ended_by"] != r.CLAIM))
-        return halves
+        state.busy += self._failed_time + int(
+            held.sum(where=over & uncounted & (halves["ended_by"] != r.CLAIM))
+        )
+        return pick(halves, (over | left) & is_new)
 
     def _halves(self) -> Rows:
         loads, touches, half = self._loads, self._touches, self._half

@@ -17,6 +17,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from itertools import product
 from pathlib import Path
+from shutil import rmtree
 from typing import Final
 
 import msgspec
@@ -28,6 +29,7 @@ from swapchain.audit.checks.entanglement import check_made_in_this_life
 from swapchain.audit.checks.ledger_state import LedgerState
 from swapchain.audit.context import RunContext
 from swapchain.audit.pipeline import checkpoint_file, contents
+from swapchain.audit.pipeline.checkpoint_file import SCRATCH
 from swapchain.audit.pipeline.exchange import FileExchange, Pieces, Spool
 from swapchain.audit.pipeline.frames import framed, transposed, unframed
 from swapchain.audit.pipeline.ledger_bucket import SHELVES, TABLES, LedgerBucket
@@ -36,7 +38,7 @@ from swapchain.audit.pipeline.phases import Auditor, Buckets
 from swapchain.audit.rows import ACT, BIAS_BYTES, HALF, IDENTITY, NEVER, Rows, find, pick
 from swapchain.audit.traces import TraceState, skip_to
 from swapchain.errors import BadInput
-from swapchain.files.presence import exists
+from swapchain.files.presence import exists, matching
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.records import CIRCUIT, IN_CIRCUIT, PAIR
@@ -107,28 +109,51 @@ class Checkpoint(Struct):
     def dropped_until_ms(self) -> float | None:
         return (self.until if self.traces_from is None else self.traces_from) / 1000 if self.rounds else None
 
-    def end_round(self, context: RunContext, until: int, shares: int, stopped: bool = False) -> None:
+    def end_round(
+        self,
+        context: RunContext,
+        trace_states: list[TraceState],
+        until: int,
+        shares: int,
+        stopped: bool = False,
+    ) -> None:
         """Once the round's results are in `totals`."""
         self.shares = shares
         states = self.totals.ledgers.values()
         if any(state.shelved or state.outside_until == until for state in states):
             self.shelves.append(self.rounds)
-        self.settled = _settled(context, self, until, stopped)[1]
+        self.settled = _settled(context, _settled_before(context, self), trace_states, until, stopped)
         self.rounds, self.until = self.rounds + 1, until
         self.totals.condense(min([self.settled, *(state.until for state in states if not state.shelved)]))
         trim_heap()  # or each worker of the next round would copy the free pages that it fills
 
 
-def horizon(context: RunContext) -> int:
-    """A chain is over within `_PATIENCE` of each thing that it can wait for. One that is not becomes unchecked."""
+def horizon(context: RunContext, wait: int) -> int:
+    """`_PATIENCE` times each thing that a chain can wait for, if a memory waits for so long."""
     disk_and_jitter = context.disk + micros(context.scenario.channel.jitter_ms)
-    return _PATIENCE * (context.fade + int(context.delay_in.max(initial=0)) + disk_and_jitter)
+    return _PATIENCE * (wait + int(context.delay_in.max(initial=0)) + disk_and_jitter)
 
 
-def _settled(context: RunContext, checkpoint: Checkpoint, until: int, stopped: bool) -> tuple[int, int]:
-    """Up to when chains were planned that are over: after the last round, and after one that reads on to `until`."""
-    before = checkpoint.until - horizon(context) if checkpoint.settled is None else checkpoint.settled
-    return before, max(before, context.made_at(until * ID_NODES) if stopped else until - horizon(context))
+def _settled_before(context: RunContext, checkpoint: Checkpoint) -> int:
+    settled = checkpoint.settled
+    return checkpoint.until - horizon(context, context.fade) if settled is None else settled
+
+
+def _settled(
+    context: RunContext, before: int, trace_states: list[TraceState], until: int, stopped: bool
+) -> int:
+    """Up to when chains were planned that are over, once the traces have been read to `until`.
+
+    Every chain is over within the horizon of a memory's whole life. One that is not becomes unchecked. Memories can
+    last far longer than chains need them, so a shorter horizon also counts. That runs from the last time by which all
+    halves that had been loaded, and all leases that had been sent, are seen to be over.
+    """
+    if stopped:
+        return max(before, context.made_at(until * ID_NODES))
+    seen_over = min(min(state.held_since, until - state.longest_lease) for state in trace_states)
+    return max(
+        before, until - horizon(context, context.fade), seen_over - horizon(context, context.usual_wait)
+    )
 
 
 def audit_folder(context: RunContext) -> Path:
@@ -142,6 +167,7 @@ def checkpoint_of(context: RunContext, exclusive: bool = False, whole: bool = Tr
     It is given up if the folder should have the `whole` of what the rounds have left, and lacks some.
     """
     file = audit_folder(context) / "checkpoint"
+    _clear_scratch(context.folder)
     with (context.folder.path / "run.json").open("rb+" if exclusive else "rb") as lock:  # as NFS requires
         fcntl.flock(lock, fcntl.LOCK_EX if exclusive else fcntl.LOCK_SH)
         if not exists(file):
@@ -158,6 +184,19 @@ def checkpoint_of(context: RunContext, exclusive: bool = False, whole: bool = Tr
             for node in nodes - kept.keys():  # its machine has lost its part of the audit so far
                 skip_to(context.folder.trace(node), checkpoint.trace_states[node], checkpoint.until)
         yield checkpoint
+
+
+def _clear_scratch(folder: RunFolder) -> None:
+    """Of audits that were killed. One that runs has the checkpoint open.
+
+    That does not hold for an attempt on many machines, whose scratch is left to its engine.
+    """
+    with suppress(OSError):
+        if left := {*matching(folder.path, f"{SCRATCH}*")} - {*matching(folder.path, f"{SCRATCH}attempt-*")}:
+            with (folder.path / "run.json").open("rb+") as lock:
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                for scratch in left:
+                    rmtree(scratch)
 
 
 def save_trace_states(path: Path, rank: int, until: int, trace_states: list[TraceState]) -> None:
@@ -266,13 +305,17 @@ class Round(Auditor):
         super().__init__(context, exchange, checkpoint.buckets)
         self.until, self.number, self.keep_rows = until, checkpoint.rounds, until < NEVER
         self.faded_by = NEVER if stopped else until - context.fade
-        self._settled_before, self._settled_now = _settled(context, checkpoint, until, stopped)
+        self._settled_before, self._stopped = _settled_before(context, checkpoint), stopped
         self.since = checkpoint.until
-        self._read_before = checkpoint.until - context.fade  # every half loaded by then has been seen
+        # Every half that was loaded by then has been seen.
+        self._read_before = max(checkpoint.until - context.fade, self._settled_before)
         self._shelves_all, states = checkpoint.shelves_all, checkpoint.totals.ledgers
         self._states: list[dict[int, LedgerState]] = [{} for _ in range(self.buckets.ledgers)]
         for key, bucket in zip(states, self.buckets.of_keys(np.array(list(states), np.int64)), strict=True):
             self._states[bucket][key] = states[key]
+
+    def _settled_now(self, trace_states: list[TraceState]) -> int:
+        return _settled(self.context, self._settled_before, trace_states, self.until, self._stopped)
 
     def ledger_states(self, bucket: int) -> dict[int, LedgerState]:
         return self._states[bucket]
@@ -282,7 +325,7 @@ class Round(Auditor):
         if self.until == NEVER:
             return ledgers.check_all(shelves)
         settled, circuits = (
-            self.context.made_at(self._settled_now * ID_NODES),
+            self.context.made_at(self._settled_now(ledgers.trace_states) * ID_NODES),
             self.exchange.rows("circuits", bucket, ACT),
         )
         left = ledgers.check_what_is_over(settled, circuits, self._shelves_all, shelves)
@@ -308,9 +351,11 @@ class Round(Auditor):
         )
         # Either end's records of a waiting circuit hold up its ledger, since the other's machine may be lost.
         of_ends = (acts["kind"] == CIRCUIT) | (acts["kind"] == PAIR)
-        self._to_ledgers("circuits", pick(acts, of_ends & (of_acts >= self._settled_now)), "b")
-        return self._settled(halves, "halves", of_halves, bucket), self._settled(
-            acts, "acts", of_acts, bucket
+        settled = self._settled_now(trace_states)
+        self._to_ledgers("circuits", pick(acts, of_ends & (of_acts >= settled)), "b")
+        return (
+            self._over(halves, "halves", of_halves, settled, bucket),
+            self._over(acts, "acts", of_acts, settled, bucket),
         )
 
     def _circuits(self, halves: Rows, acts: Rows, totals: PartialResult) -> tuple[Rows, Rows]:
@@ -333,8 +378,8 @@ class Round(Auditor):
         last[waited] = np.maximum(last[waited], self._settled_before)
         return circuits, last
 
-    def _settled(self, rows: Rows, table: str, last: Rows, bucket: int) -> Rows:
-        waiting = last >= self._settled_now
+    def _over(self, rows: Rows, table: str, last: Rows, settled: int, bucket: int) -> Rows:
+        waiting = last >= settled
         if waiting.any():
             self.exchange.write(f"{table}-waiting", bucket, "rows", pick(rows, waiting).tobytes())
         return pick(rows, ~waiting & (last >= self._settled_before))

@@ -2,13 +2,15 @@
 
 import zlib
 from contextlib import suppress
-from typing import TypeVar
+from typing import Final, TypeVar
 
 from msgspec import DecodeError, Struct, msgpack
 
 from swapchain.files.durable import sync, write_durably
 from swapchain.files.presence import exists
 from swapchain.formats.folder import RunFolder
+
+SCRATCH: Final = ".audit-"  # begins the name of each folder that an audit needs only while it runs
 
 _T = TypeVar("_T")
 

@@ -67,7 +67,7 @@ class LedgerBucket:
         earlier: dict[int, LedgerState],
         until: int,
     ) -> None:
-        self._context, self._trace_states, self._faults, self._until = context, trace_states, faults, until
+        self._context, self.trace_states, self._faults, self._until = context, trace_states, faults, until
         self.totals = totals = PartialResult()
         self._tables = tables = {
             name: self._between_sites(rows, TABLES[name][1]) for name, rows in tables.items()
@@ -96,7 +96,7 @@ class LedgerBucket:
             ledgers.serving[number] = state.serving
 
     def _between_sites(self, rows: Rows, peer: str) -> Rows:
-        beyond = rows[peer] >= len(self._trace_states)
+        beyond = rows[peer] >= len(self.trace_states)
         self.totals.findings.flag(
             "outcome",
             beyond,
@@ -112,7 +112,7 @@ class LedgerBucket:
         context, ledgers, taken = self._context, self._ledgers, []
         if not len(ledgers):
             return
-        vanished = frozenset(state.node for state in self._trace_states if not state.sealed)
+        vanished = frozenset(state.node for state in self.trace_states if not state.sealed)
         # A run with no end on record may have been copied, file by file, while it went on.
         told_of = self._copies.told_of(self._told) if context.facts is None else None
         for number, ledger in enumerate(self._merged):
@@ -274,10 +274,10 @@ class LedgerBucket:
         pairs = Pairs(histories, notifications, rows.ends)
         pairs.check()
         if self._context.strict:
-            check_verdicts(histories, pairs, rows, self._faults, resumptions(self._trace_states))
+            check_verdicts(histories, pairs, rows, self._faults, resumptions(self.trace_states))
         ledgers.skip_gone()
-        pair_rows, window = pairs.rows(), self._context.window(self._trace_states)
+        pair_rows, window = pairs.rows(), self._context.window(self.trace_states)
         totals.count_pairs(pair_rows, window)
-        totals.count_requests(request_rows := histories.rows(), window, self._context.end(self._trace_states))
+        totals.count_requests(request_rows := histories.rows(), window, self._context.end(self.trace_states))
         totals.requests, totals.pairs = [request_rows.tobytes()], [pair_rows.tobytes()]
         return histories.made

@@ -158,11 +158,11 @@ class Auditor:
         """Returns the far ends of the node's leases."""
         peers: set[int] = set()
 
-        def follow(chunk: Rows, faded_by: int) -> None:
+        def follow(chunk: Rows, faded_by: int, until: int = -NEVER) -> None:
             trace_chunk = TraceChunk(self.context, trace_state, chunk, totals.findings)
             trace_chunk.check()
             check_emitters(self.context, trace_state.node, chunk, totals.findings)
-            claims, halves = trace_chunk.claims(), trace_chunk.close(faded_by)
+            claims, halves = trace_chunk.claims(), trace_chunk.close(faded_by, until)
             peers.update(np.flatnonzero(np.bincount(claims["b"])).tolist())
             out["acts"].add(claims, self.buckets.of_chains(claims["id"]))
             out["halves"].add(halves, self.buckets.of_chains(halves["chain"]))
@@ -180,7 +180,7 @@ class Auditor:
                 last = self._map_endpoint_records(trace_state, chunk, out, peers)
             trace_state.note(chunk)
             trace_state.read = first + len(chunk)
-        follow(last, self.faded_by)
+        follow(last, self.faded_by, self.until)
         if self.until < NEVER:
             note_gap_ahead(path, trace_state)
         elif (

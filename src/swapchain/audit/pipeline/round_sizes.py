@@ -24,7 +24,7 @@ def round_ends(
     The caller holds each round, and keeps its rows in `home`, before it takes the next.
     A `live` one is half as long, since the nodes and the writer of its tables need memory beside it.
     """
-    folder = context.folder
+    folder, shortest = context.folder, horizon(context, context.usual_wait)
     while True:
         records = {state.node: unread(folder, state) for state in checkpoint.trace_states}
         sites = [state for state in checkpoint.trace_states if context.endpoint[state.node]]
@@ -40,7 +40,7 @@ def round_ends(
         count = max(count, int(share * waiting / SIZE))
         time = max(
             time_at(folder.trace(busiest.node), busiest.read + count),
-            max(checkpoint.until, horizon(context)) + horizon(context),
+            max(checkpoint.until, shortest) + shortest,
         )
         if time >= until:
             return

@@ -70,6 +70,6 @@ def all_but_the_last(
         if not context.faults:  # a round keeps them in case some are to come
             checkpoint.totals.crossings = []
         parts.take_from(checkpoint.totals)
-        checkpoint.end_round(context, until, 1)
+        checkpoint.end_round(context, checkpoint.trace_states, until, 1)
         gc.collect()  # a round in this process leaves its arrays in cycles
     return Round(context, checkpoint, exchange(last=True)), parts

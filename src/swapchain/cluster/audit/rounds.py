@@ -112,7 +112,8 @@ def _lead(context: ShardContext) -> None:
     for phase in ("chains", "ledgers"):
         phases.run(replace(request, phase=phase, trace_states=states), checkpoint.totals)
     phases.run(replace(request, phase="keep"), checkpoint.totals)
-    checkpoint.end_round(RunContext(context.folder), until, len(shards) if context.config.rewinds else 0)
+    shares = len(shards) if context.config.rewinds else 0
+    checkpoint.end_round(RunContext(context.folder), trace_states, until, shares)
     phases.run(replace(request, phase="commit", checkpoint=squeezed_checkpoint(checkpoint)), PartialResult())
 
 

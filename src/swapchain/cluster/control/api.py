@@ -71,6 +71,7 @@ class HostStatus(Struct):
     machines: tuple[Machine, ...] = ()  # once any has joined or been drained
     missed: list[int] = []  # the live faults that were over before their nodes started here
     client_warnings: list[str] = []  # of clients that hold time up
+    room_warning: str = ""  # if its disk is too small for the run
     learnt: Learnt = Learnt()
     held: dict[int, list[int]] = {}  # by fault, the nodes that it keeps from running
     armed: dict[int, list[int]] = {}  # by fault, the nodes at which it still waits for its moment

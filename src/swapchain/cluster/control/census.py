@@ -52,6 +52,9 @@ class ShardState(Struct, array_like=True):
     hurry_to: int = 0  # its clients wait until all have got there
     held_up: bool = False  # it cannot start until it hears from some machine
     busy: Tally = Tally()
+    crowded: bool = False  # its time waits until the audit has made room: see `shard.audit_wait`
+    in_round: bool = False  # it leads a round of the audit, and the last one did not fail
+    room_warning: str = ""  # for the user, if its disk is too small for the run
 
 
 class Least(NamedTuple):
@@ -80,6 +83,8 @@ class Most(NamedTuple):
     at: int = 0
     answered: int = -1
     last_change: int = 0
+    crowded: bool = False
+    in_round: bool = False
 
 
 class Extremes(NamedTuple):

@@ -115,5 +115,6 @@ class Membership:
             auditing, auditing and state.interrupted, state.closing, joining,
             state.faults, state.usual_speed, unused, acted, state.origin * running, state.hurry_to * running,
             stand.at, -1 if stand.answered is None else stand.answered, stand.last_change,
+            state.crowded, state.in_round,
         )  # fmt: skip
         return Extremes(least, most)

@@ -91,6 +91,7 @@ def _sum(shards: list[HostStatus], own: HostStatus) -> HostStatus:
         stuck=own.stuck or bool(total("stuck")),
         filling=own.filling or bool(total("filling")),
         warnings=[warning for status in (own, *shards) for warning in status.warnings],
+        room_warning=max((status.room_warning for status in shards), default=""),
         client_warnings=[warning for status in shards for warning in status.client_warnings],
         missed=[number for status in shards for number in status.missed],
         **{name: nodes_by_fault(name) for name in ("held", "armed")},

@@ -135,15 +135,17 @@ class AuditCoordinator:
         None passes the time at which `down` ends the measurement window, or the checkpoint to which the run may go
         back. A round that fails, as on a full disk, loses nothing, and the next one takes in its records.
         """
-        if not self._membership.state.closing:
+        if not (own := self._membership.state).closing:
             self._reached = reached - 2 * self._context.planner.network.base_timeout
+        self._schedule.urgent = own.crowded or self._membership.most.crowded
         try:
             self._advance_round()
         except (RunFailed, OSError) as error:
-            self._schedule.round_ended()
+            self._schedule.round_failed()
             if (message := describe(error)) != self._round_failure:
                 self._round_failure = message
                 log(f"Traces are kept until the live audit succeeds again: {message}")
+        own.in_round = self._round is not None and not self._round_failure
 
     @property
     def _complete_until(self) -> int:
@@ -156,8 +158,7 @@ class AuditCoordinator:
         if (shards := (map := self._context.feed.map()).shards) is self._shards:
             return
         self._shards, before = shards, self._serving
-        calm = all(s.state == "serving" for s in shards) and map.lives.keys().isdisjoint(map.leaving)
-        self._serving = {s.number: s.epoch for s in shards} if calm else {}
+        self._serving = {s.number: s.epoch for s in shards} if map.is_calm() else {}
         if before and self._serving != before:
             self._end_round()
         if new := {shard.number for shard in shards if shard.earlier} - self._heirs:
@@ -290,8 +291,11 @@ class AuditCoordinator:
         return sorted([self._context.number, *others])
 
     def _lead(self, shards: list[int]) -> None:
-        """Until there is a summary, or the shards change. An attempt also fails if a former leader's interferes."""
-        for delay in (*(_RETRY_AFTER if len(shards) > 1 else ()), None):
+        """Until there is a summary, or the shards change.
+
+        An attempt also fails if its process is killed, or if a former leader's interferes.
+        """
+        for delay in (*(_RETRY_AFTER if len(shards) > 1 else [0.0]), None):
             try:
                 child = self._start_audit(RunFinalAudit(shards, self._started))
                 while not child.pipe.has_message():

@@ -100,8 +100,13 @@ class Checkpointer:
             Thread(target=self._lead, args=(addresses, self._pace), daemon=True).start()
 
     def hurry(self) -> None:
-        """The traces call for a checkpoint. One that is being copied will do."""
-        if self.kept >= self._newest:
+        """The traces call for a checkpoint. One that is being copied will do.
+
+        A run that saves no more gives up the one that it went on from.
+        """
+        if not self._context.config.options.saves_checkpoints and self.files.exist():
+            self.files.give_up()
+        elif self.kept >= self._newest:
             self._pace.hurry()
 
     def prepare_move(self) -> int:

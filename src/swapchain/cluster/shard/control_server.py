@@ -129,7 +129,7 @@ class ControlServer:
                 status.phase == "running"
             )
         status.client_warnings = [*self._context.hold_budgets.warnings()]
-        status.disk_full = announced_full()
+        status.disk_full, status.room_warning = announced_full(), self._membership.state.room_warning
         status.disk_error = failure_of(self._context.folder, self._context.slots)
         if self._context.report.stuck:  # the main loop may have the lock
             status.stuck, status.waiting_for = True, STUCK

@@ -28,6 +28,7 @@ from swapchain.cluster.control.fork_server import ForkServer
 from swapchain.cluster.control.membership import Membership
 from swapchain.cluster.map import ShardReport
 from swapchain.cluster.shard.audit_coordinator import AuditCoordinator
+from swapchain.cluster.shard.audit_wait import AuditWait
 from swapchain.cluster.shard.checkpointer import Address, Checkpointer
 from swapchain.cluster.shard.children.bridge_service import BridgeService
 from swapchain.cluster.shard.children.closing_traces import close_traces
@@ -212,6 +213,7 @@ class ShardMain(ABC):
         self._facts.startup_wall_s = past.startup_wall_s = past.startup_wall_s or monotonic() - self._started
         self._facts.setbacks = past.setbacks
         self._checkpointer.start(self._addresses)
+        AuditWait(self._context, self._time, self._membership).start()
 
     def _poll_until(self, condition: Callable[[], bool]) -> None:
         """Or until the run is stopped."""

@@ -78,6 +78,8 @@ class RunController:
         stalled, name = self._time.still_for > _NOTICEABLE, self._context.config.name
         if self._context.report.waiting_for or own.phase in ("gathering", "auditing"):
             return self._context.report.waiting_for
+        if own.crowded:
+            return "the audit to free room on the disk"
         if own.phase in ("running", "draining") and stalled:
             if self._injector.holds_time():
                 return "a wipe or rollback to be written"
@@ -113,6 +115,8 @@ class RunController:
         if own.closing:
             self._injector.schedule.await_only_until(time.unused() + _DOWN_AWAITS)
         self._count_hindrance()
+        if own.crowded or most.crowded:  # that wait has its own limit
+            time.still_for = 0.0
         if own.closing and own.phase == "running" and self.load_stopped is None:
             time.may_end_at = self.load_stopped = min(time.may_end_at, time.unused())
             own.stand = Stand(time.may_end_at)  # the others must let it get there
@@ -142,8 +146,12 @@ class RunController:
         # With no pace, an idle machine would go on to its next event, however far off that is.
         hurry, stand = self._hurry_to(), self._standstill.next_stop()
         stop = min(self._injector.next_stop(), hurry + self._network.base_timeout if hurry else NEVER)
+        if waits := own.crowded and time.held_before == NEVER:  # a checkpoint needs it to go a little further
+            stop = min(stop, time.now())
         seconds = 0.0 if self.over else time.step(min(stop, stand), self._speed(bool(hurry) or stand < NEVER))
-        return min(seconds, _LOOK_AGAIN) if self.ending is not None else seconds
+        if self.ending is not None:
+            return min(seconds, _LOOK_AGAIN)
+        return max(seconds, _LOOK_AGAIN * waits)
 
     def _lacks_a_shard(self) -> bool:
         return not all(shard.is_live for shard in self._context.feed.map().shards) or bool(
