@@ -24,6 +24,17 @@ def test_an_array_stands_for_its_commands_and_each_has_its_own_answer(lab):
     ]
 
 
+def test_a_final_refusal_does_not_depend_on_the_place_in_an_array(lab):
+    client, too_short, enough = lab.connect("aspen"), 0.001, 1000
+    while enough - too_short > 0.01:
+        middle = (too_short + enough) / 2
+        answer = client.call(**SUBMIT, key=str(middle), deadline_ms=middle)
+        too_short, enough = (middle, enough) if answer.get("reason") == "too_far" else (too_short, middle)
+    commands = [SUBMIT | {"key": str(n), "deadline_ms": too_short, "ref": -n} for n in range(1, 100)]
+    client.sock.sendall(json.dumps(commands).encode() + b"\n")
+    assert {lab.until(lambda n=n: client.answer(-n))["reason"] for n in range(1, 100)} == {"too_far"}
+
+
 def test_a_client_that_asks_for_batches_hears_the_same_in_fewer_lines(lab):
     plain = lab.connect("aspen")
     plain.send(**SUBMIT, key="k", pairs=300)

@@ -67,6 +67,20 @@ def test_and_if_the_crashed_ends_lose_their_machines(make_lab, site, scheduler, 
     assert_one_verdict_each(*run, victims)
 
 
+@pytest.mark.parametrize("loss", [0, 0.1])
+def test_however_many_pairs_only_the_follower_has_noted(make_lab, loss):
+    lab = make_lab(f"channel.loss={loss}", "protocol.link_repair=false")
+    client = lab.connect("fern")
+    request = int(client.call("submit", peer="aspen", key="k", pairs=100_000)["request"])
+    noted = range(1, 1201)
+    lab.runtime(lab.network.names.index("fern")).node.peer_states[0].shown += [(n, request, 0) for n in noted]
+    lab._kill(0)
+    lab._boot_all([0], lab.now + 1)
+    client.nth("void", len(noted))
+    lab.wait(200)
+    assert Counter(int(each["pair"]) for each in client.all("void")) >= Counter(noted)
+
+
 def test_a_restarted_site_keeps_no_note_of_a_pair_that_has_its_verdict(make_lab):
     """Or a long request would gather more of them with each restart."""
     lab = make_lab(f"fault=[{fault('kill', 'aspen', at_ms=2000)}]")

@@ -1,11 +1,16 @@
 """What the two ends of a ledger add to their ledger updates while they reconcile."""
 
+from itertools import islice
+from typing import Final
+
 from msgspec import Struct
 
 from swapchain.formats.entries import Entry
 
 # A pair that an outside client has seen open: its chain, its request, and from where the ledger may have its verdict.
 Shown = tuple[int, int, int]
+
+_PER_PART: Final = 512  # pairs of each kind, so that they fit a message
 
 
 class Outline(Struct, array_like=True, gc=False):
@@ -37,6 +42,20 @@ class OldLeases(Struct, array_like=True, gc=False):
     end: int  # none of their pairs opens or is used from then on
     unopened: dict[int, int]  # the request of each chain that may have opened at the peer only
     shown: list[Shown] = []  # by this end's own earlier incarnations
+    number: int = 0  # they are sent in parts. These are the number of this one, and how many follow
+    more: int = 0
+
+    def part(self, number: int) -> "OldLeases":
+        last = max(len(self.unopened) - 1, len(self.shown) - 1, 0) // _PER_PART
+        number = min(number, last)
+        begin, end = number * _PER_PART, (number + 1) * _PER_PART
+        unopened = dict(islice(self.unopened.items(), begin, end))
+        return OldLeases(self.end, unopened, self.shown[begin:end], number, last - number)
+
+
+def whole(parts: list[OldLeases]) -> OldLeases:
+    unopened = {chain: request for part in parts for chain, request in part.unopened.items()}
+    return OldLeases(parts[0].end, unopened, [each for part in parts for each in part.shown])
 
 
 class LedgerRepair(Struct, array_like=True, gc=False):
@@ -47,4 +66,5 @@ class LedgerRepair(Struct, array_like=True, gc=False):
     outlines: tuple[Outline, Outline] | None  # of the same two streams, for a receiver that is `ASKING`
     fetches: list[FetchEntries]
     chunk: Chunk | None
-    old_leases: OldLeases | None = None  # goes with the outlines
+    old_leases: OldLeases | None = None  # a part of them goes with the outlines
+    leases_heard: int = 0  # how many parts of the receiver's the sender has

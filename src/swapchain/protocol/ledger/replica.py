@@ -29,7 +29,14 @@ from mypy_extensions import i64
 from swapchain.formats.entries import Epoch
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER, Outlines
-from swapchain.protocol.ledger.repair_messages import Chunk, FetchEntries, LedgerRepair, OldLeases, Outline
+from swapchain.protocol.ledger.repair_messages import (
+    Chunk,
+    FetchEntries,
+    LedgerRepair,
+    OldLeases,
+    Outline,
+    whole,
+)
 from swapchain.protocol.ledger.restore import Download
 from swapchain.protocol.ledger.stream import Stream, outlives
 from swapchain.protocol.ledger.update import LedgerUpdate
@@ -108,6 +115,8 @@ class LedgerReplica:
         self.own.marked = 0 if self.summary is None else self.summary.marked
         self.old_leases: OldLeases | None = None  # this end's, for a peer that has restarted
         self.peers_old_leases: OldLeases | None = None
+        self._lease_parts: list[OldLeases] = []  # of those, until all have come
+        self._leases_heard: i64 = 0  # the parts of this end's that the peer has
         self._all_downloads: Final = downloads  # the endpoint's
         self._downloads: list[Download] = []  # by stream, once the peer has said what it holds
         self._to_answer: list[FetchEntries] = []  # the peer's, last first
@@ -317,6 +326,7 @@ class LedgerReplica:
         self.peer_durable = 0
         self._sent = self._latest = self._retries = 0
         self._to_answer.clear()
+        self._lease_parts, self._leases_heard = [], 0
         self._close_downloads()
         self.copy.forget_early()
 
@@ -326,8 +336,12 @@ class LedgerReplica:
         self._downloads = []
 
     def _reconcile(self, now: i64, peer_stage: i64, repair: LedgerRepair) -> None:
-        if self.stage == ASKING and repair.outlines is not None:
-            self.peers_old_leases = repair.old_leases
+        self._leases_heard = max(self._leases_heard, i64(repair.leases_heard))
+        if (
+            self.stage == ASKING
+            and repair.outlines is not None
+            and self._has_all_leases(now, repair.old_leases)
+        ):
             self._align(peer_stage != ASKING, repair.outlines[0], repair.outlines[1])
             self.stage, self._reply_at = RESTORING, now
             self._answered(now)
@@ -336,6 +350,20 @@ class LedgerReplica:
         if repair.fetches:
             self._to_answer = repair.fetches[::-1] + self._to_answer
             self._answered(now)
+
+    def _has_all_leases(self, now: i64, part: OldLeases | None) -> bool:
+        """With this part of the peer's old leases. Otherwise this end goes on asking."""
+        if part is None:
+            return True
+        if part.number != len(self._lease_parts):
+            return False
+        self._lease_parts.append(part)
+        if part.more:
+            self._reply_at = now
+            self._answered(now)
+            return False
+        self.peers_old_leases, self._lease_parts = whole(self._lease_parts), []
+        return True
 
     def _align(self, peer_aligned: bool, peers_own: Outline, peers_copy: Outline) -> None:
         """Where a stream and its copy have parted, an end that has already aligned is right.
@@ -390,8 +418,10 @@ class LedgerReplica:
             chunk = Chunk(
                 fetch, (own if fetch.stream == own.number else copy).between(fetch.first, fetch.end)
             )
-        old_leases = self.old_leases if outlines else None
-        return LedgerRepair(self._offered(), copy.length, outlines, fetches, chunk, old_leases)
+        old = self.old_leases
+        part = old.part(self._leases_heard) if outlines and old is not None else None
+        heard = len(self._lease_parts)
+        return LedgerRepair(self._offered(), copy.length, outlines, fetches, chunk, part, heard)
 
     def _offered(self) -> i64:
         """How much of our own stream the peer may fetch: all but an `Epoch` that is not yet stored.

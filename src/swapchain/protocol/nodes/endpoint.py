@@ -61,8 +61,6 @@ from swapchain.protocol.scheduling.pair_queue import CircuitBooking
 from swapchain.protocol.scheduling.pass_keeper import PassKeeper
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
-_MOST_SHOWN: Final = 512  # pairs, so that they fit a message
-
 
 @final
 class Endpoint(RelayNode):
@@ -374,7 +372,7 @@ class Endpoint(RelayNode):
                 role.fail(now, records.UNWANTED)
         end = max(now + 1, self._circuit_manager.on_peer_restarted(now, peer))
         end = max(end, self._pair_manager.note_leases(peer, unopened))
-        peer_state.ledger.old_leases = OldLeases(end, unopened, peer_state.shown[:_MOST_SHOWN])
+        peer_state.ledger.old_leases = OldLeases(end, unopened, list(peer_state.shown))
 
     def _on_reconciling(self, now: i64, ledger: LedgerReplica) -> None:
         self.scheduler.on_peer_stage(now, ledger.peer, ledger.peer_restoring())

@@ -200,8 +200,13 @@ class SiteOffers:
         return max(ranked)[2] if ranked else holds[-1]
 
     def too_soon(self, now: i64, route_set: RouteSet, request: RequestTerms) -> str | None:
-        """Why not even an idle network could give a pair in the time that this site's request allows."""
-        allowed, me = request.deadline - min(now, stamp_of(request.id)), self._context.me
+        """Why not even an idle network could give a pair in the time that this site's request allows.
+
+        An outside request's deadline runs from its stamp. In a burst that is borrowed from the future, which must not
+        decide a refusal that is final.
+        """
+        stamp, me = stamp_of(request.id), self._context.me
+        allowed = request.deadline - (min(now, stamp) if request.serial else stamp)
         if allowed >= route_set.ample:
             return None
         if is_ample(self._context.network, route_set.offer, me, allowed):
