@@ -3,12 +3,9 @@
 import errno
 import time
 
-import pytest
-
 from swapchain.files.space import io_error, is_passing
 
 
-@pytest.mark.xfail(reason="it says disk_full", raises=AssertionError, strict=True)
 def test_a_site_that_is_slow_to_try_a_failing_disk_again_does_not_call_it_full(make_lab):
     client = (lab := make_lab()).connect("aspen")
     is_passing(OSError(errno.EIO, "failing"))

@@ -10,7 +10,7 @@ from swapchain.runtime import tally
 def test_a_request_that_is_refused_for_a_full_disk_is_counted_once(lab, monkeypatch):
     client = lab.connect("aspen")
     assert client.call("submit", peer="fern", key="far", hold_ms=1000)["reason"] == "too_far"
-    monkeypatch.setattr("swapchain.gateway.requests.in_trouble", lambda: True)
+    monkeypatch.setattr("swapchain.files.space.announced_full", lambda: True)
     assert client.call("submit", peer="fern", key="full")["reason"] == "disk_full"
     lab.runtime(0).site.tally.move_to(cells := vec[i64]([0] * tally.CELLS), 0)
     refusals = _counts([cells[n] for n in range(tally.CELLS)], 0).refusals

@@ -58,6 +58,7 @@ _WAITING: Final = 1  # set by any node that waits for room, and cleared by the h
 _NOTE: Final = struct.Struct("dq")  # when an I/O error was last met, and its number
 _note: Final = mmap.mmap(-1, _NOTE.size)
 _unlogged: Final = bytearray()
+_no_room_at = 0.0  # when this process last found none
 
 
 def is_no_room(error: BaseException) -> bool:
@@ -70,7 +71,9 @@ def is_no_room(error: BaseException) -> bool:
 
 def is_passing(error: BaseException) -> bool:
     """Whether it comes from a full or failing disk, so that the same call may work later. An I/O error is noted."""
+    global _no_room_at
     if is_no_room(error):
+        _no_room_at = time.monotonic()
         return True
     if isinstance(error, OSError):
         number = error.errno if error.errno in _FAILING else None
@@ -85,6 +88,12 @@ def io_error() -> int:
     """The number of the I/O error that some process of this host is meeting, or 0."""
     when, number = _NOTE.unpack_from(_note)
     return int(number) if time.monotonic() < when + _NOTE_LASTS else 0
+
+
+def is_failing() -> bool:
+    """Whether a write that waits does so for an I/O error, however long ago that was met, and not for room."""
+    when, number = _NOTE.unpack_from(_note)
+    return not announced_full() and number != 0 and (when > _no_room_at or io_error() != 0)
 
 
 def in_trouble() -> bool:

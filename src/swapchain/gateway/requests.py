@@ -20,7 +20,7 @@ from swapchain.client_protocol.messages import (
     Submit,
     owner_of,
 )
-from swapchain.files.space import announced_full, in_trouble, io_error
+from swapchain.files.space import in_trouble, is_failing
 from swapchain.formats import records
 from swapchain.formats.entries import Request, own_identity
 from swapchain.formats.scenario_model import micros
@@ -62,7 +62,7 @@ class RequestHandler:
 
     def disk_full(self) -> Refusal:
         retry_ms = 20 * self._endpoint.network.base_timeout / 1000
-        if io_error() and not announced_full():
+        if is_failing():
             return Refusal("disk_error", "the run folder's disk is failing", retry_ms)
         return Refusal("disk_full", "the run folder's disk is full", retry_ms)
 
