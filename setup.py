@@ -79,6 +79,7 @@ INTERPRETED = [
     "gateway/index_file.py",
     "gateway/mail*.py",
     "gateway/processor.py",
+    "gateway/senders.py",
     "gateway/unread.py",
 ]
 # Functions that a turn calls, with the types of their arguments and result. The `direct_*.h` have them.

@@ -145,6 +145,51 @@ def test_a_list_of_gates_of_any_length(make_lab):
     assert play(make_lab(), "aspen", program) == (1, 0)
 
 
+def test_a_long_list_of_gates_that_is_refused_has_done_nothing(make_lab):
+    async def program(site):
+        gone, first, *others = [await site.qubit() for _ in range(18)]
+        await site.measure(gone)
+        for last, reason in (
+            ([("cz", first, each) for each in others], "too_many_qubits"),
+            ([("x", gone)], "used"),
+            ([("cnot", first)], "bad_command"),
+        ):
+            with pytest.raises(Refusal, match=reason):
+                await site.apply_all([("x", first), *[("z", first)] * 300, *last])
+            assert await site.measure(first, keep=True) == 0
+
+    play(make_lab(), "aspen", program)
+
+
+def test_tasks_that_follow_old_requests_share_each_page(lab, monkeypatch):
+    pages, usual = [], Inbox.add_page
+    monkeypatch.setattr(Inbox, "add_page", lambda inbox, page: pages.append(page.after) or usual(inbox, page))
+
+    async def follow(site, key):
+        return len([event async for event in site.follow(await site.ask("beech", key))])
+
+    async def program(site):
+        await site.sleep(5)
+        return await asyncio.gather(*(follow(site, key) for key in "abc"))
+
+    assert play(lab, "aspen", program) == [PAIRS // 3 + 2] * 3
+    assert len(pages) == len(set(pages)) > 3
+
+
+def test_verdicts_come_though_there_is_always_a_newer_pair_to_take(lab):
+    async def program(site):
+        await site.sleep(5)
+        request, opened = await site.submit("beech", pairs=100_000, deadline_ms=1e7), 0
+        async for event in site.events():
+            opened += isinstance(event, Opened)
+            if opened > 300 or (isinstance(event, Delivered) and event.request == request.request):
+                return type(event)
+            while not site._inbox._events:  # as when the site opens pairs as fast as they are used
+                await site.sleep(0)
+
+    assert play(lab, "aspen", program) is Delivered
+
+
 @pytest.mark.parametrize("call", ["events", "accept"])
 def test_an_unread_history_with_a_silent_peer_holds_up_no_other_peer(make_lab, monkeypatch, call):
     monkeypatch.setattr("swapchain.client.connection._MOST_UNASKED", 2)

@@ -17,7 +17,7 @@ def with_a_sender(lab, program, **options):
         try:
             await program(site)
         finally:
-            await connecting.__aexit__(None, None, None)
+            await drive(lab, connecting.__aexit__(None, None, None), 0.5)
 
     asyncio.run(main())
 
@@ -38,6 +38,32 @@ def test_a_send_that_timed_out(make_lab, monkeypatch, fate):
     with_a_sender(lab, program)
     assert read_and_leave(lab, 1) == ["2" if fate == "taken" else "message_lost"]
     assert read_and_leave(lab, 1) == ["3"]
+
+
+def test_a_program_that_ends_waits_for_its_site_to_come_back_and_take_it(make_lab, monkeypatch):
+    monkeypatch.setattr("swapchain.client.connection._SETTLE_S", 240)
+    lab = make_lab(f"fault=[{strike('kill', 'aspen')}]")
+
+    async def program(site):
+        lab.run_until(601_000)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(site.send("fern", b"1"), 0.01)
+
+    with_a_sender(lab, program)
+    assert read_and_leave(lab, 1) in (["1"], ["message_lost"])
+
+
+def test_and_says_so_if_the_site_stays_away(make_lab, monkeypatch, caplog):
+    monkeypatch.setattr("swapchain.client.connection._SETTLE_S", 0)
+    lab = make_lab()
+
+    async def program(site):
+        lab._kill(0)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(site.send("fern", b"1"), 0.01)
+
+    with_a_sender(lab, program)
+    assert "a message to fern may be lost" in caplog.text
 
 
 def test_a_send_in_lockstep_whose_site_loses_its_machine_before_time_moves(make_lab):

@@ -90,7 +90,7 @@ def test_a_cancel_does_not_overtake_its_submit_that_has_waited_for_the_ledger(ma
     assert "fern" in client.call("ping")["waiting"]
     ref = client.send("cancel", peer="fern", key="k")
     for gateway in lab.gateways.values():
-        gateway.receive_all()
+        gateway.receive_all("default")
     lab.run_until(1000 * AT)
     assert lab.until(lambda: client.answer(ref))["type"] == "status"
     assert client.nth("ended")["reason"] == "cancelled"

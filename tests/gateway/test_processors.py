@@ -114,6 +114,50 @@ def test_a_joint_state_shows_the_decay_of_all_its_qubits(make_lab):
     assert mean_xx(lab, client, firsts) == pytest.approx(exp(-1), abs=4 / sqrt(count))
 
 
+def test_and_also_of_those_at_another_site(make_lab):
+    lab, count = make_lab("hardware.t2_ms=200", "hardware.fade_ms=200"), 150
+    a, b = lab.connect("aspen"), lab.connect("beech")
+    a.send("submit", peer="beech", key="k", kind="qubit", pairs=count, hold_ms=15)
+
+    def take_all():
+        for client, pairs in taken.items():
+            for each in client.all("opened")[len(pairs) :]:
+                pairs.append(client.send("take", pair=each["pair"]))
+        return all(len(client.all("qubit")) >= count for client in taken)
+
+    taken = {a: [], b: []}
+    lab.until(take_all)
+    lab.wait(1000)
+    halves = [each["qubit"] for each in a.all("qubit")]
+    calls(lab, a, [{"type": "peek", "qubit": each} for each in halves])
+    signs = [[mean_xx(lab, a, [each]) for each in halves] for _ in range(2)]
+    assert sum(first * second for first, second in zip(*signs, strict=True)) / len(halves) < 0.5
+
+
+def test_gates_that_are_refused_have_done_nothing(make_lab):
+    lab = make_lab("hardware.coherence_ms=10")
+    client = lab.connect("aspen")
+    stored = qubits(lab, client, 100)
+    client.call("sleep", ms=200)
+    fresh, first, *others = qubits(lab, client, 18)
+    gates = [{"gate": "x", "qubits": [fresh]}, *({"gate": "cz", "qubits": [first, each]} for each in others)]
+    gates += [{"gate": "z", "qubits": [each]} for each in stored]
+    assert client.call("gates", gates=gates)["reason"] == "too_many_qubits"
+    answers = calls(lab, client, [{"type": "measure", "qubit": q, "basis": "Z"} for q in (fresh, *stored)])
+    assert answers[0]["bit"] == 0 and 25 < sum(each["bit"] for each in answers) < 75
+
+
+def test_a_pair_can_teleport_though_its_far_half_is_in_a_full_state(make_lab):
+    lab = make_lab("hardware.fade_ms=200")
+    a, b = lab.connect("aspen"), lab.connect("beech")
+    pair = opened_pair(lab, a, b, "k")
+    half = b.call("take", pair=pair)["qubit"]
+    joined = b.call("gates", gates=[{"gate": "cnot", "qubits": [half, each]} for each in qubits(lab, b, 14)])
+    assert joined["type"] == "done"
+    pauli = a.call("teleport", pair=pair, basis="Z", bit=1)["pauli"]
+    assert b.call("measure", qubit=half, basis="Z")["bit"] ^ (pauli in "XY") == 1
+
+
 def test_a_use_says_how_far_the_pair_has_decayed(make_lab):
     lab = make_lab("hardware.coherence_ms=500", "hardware.fade_ms=200")
     a, b = lab.connect("aspen"), lab.connect("beech")

@@ -3,7 +3,7 @@
 from rigs.gateway.crowds import member
 
 from swapchain.cluster.clock import hold_budgets
-from swapchain.gateway import commands, server
+from swapchain.gateway import commands, server, shares
 
 
 def planned_before_a_pong(lab, monkeypatch, connections):
@@ -17,7 +17,7 @@ def planned_before_a_pong(lab, monkeypatch, connections):
         submit(*arguments)
 
     monkeypatch.setattr(server.RequestHandler, "_submit", slow_submit)
-    for module in commands, server:
+    for module in commands, shares:
         monkeypatch.setattr(module, "thread_time", lambda: len(answered))
     lab.wait(100)
     for key in range(16):
@@ -44,7 +44,7 @@ def slow_to_plan(monkeypatch, owner):
         planned.append(key.partition("/")[0])
 
     monkeypatch.setattr(server.RequestHandler, "_submit", slow_submit)
-    for module in commands, server:
+    for module in commands, shares:
         monkeypatch.setattr(module, "thread_time", lambda: sum(app.startswith(owner) for app in planned))
     return planned
 

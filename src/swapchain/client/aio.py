@@ -2,21 +2,22 @@
 
 from collections.abc import AsyncGenerator, AsyncIterator, Iterable, Mapping
 from contextlib import asynccontextmanager
-from math import isfinite
 from numbers import Real
 from os import PathLike
 from secrets import token_hex
-from typing import TypedDict, TypeVar, Unpack, cast
+from typing import TypedDict, TypeVar, Unpack
 
+from swapchain.client.circuits import GateCall as GateCall
+from swapchain.client.circuits import commands_for
 from swapchain.client.connection import ReconnectingConnection
 from swapchain.client.inbox import Inbox
 from swapchain.client.mailbox import Mailbox
 from swapchain.client.routes import route_to
+from swapchain.client.waiters import arrival_of
 from swapchain.client_protocol import messages
 from swapchain.client_protocol.messages import (
     DRAWN_KEY,
     LONGEST_MESSAGE,
-    MOST_GATES,
     Accepted,
     Basis,
     Done,
@@ -32,8 +33,6 @@ from swapchain.client_protocol.messages import (
 )
 
 _Use = TypeVar("_Use", messages.Measured, messages.Teleported, Qubit)
-# A gate, and then its qubits and any angle.
-GateCall = tuple[GateName, Qubit] | tuple[GateName, Qubit, Qubit | float]
 
 
 class RequestOptions(TypedDict, total=False):
@@ -53,14 +52,6 @@ def message_to(peer: str, data: bytes) -> messages.Send:
     if not isinstance(data, bytes | bytearray) or len(data) > LONGEST_MESSAGE:
         raise Refusal("bad_command", f"a message is `bytes`, and at most {LONGEST_MESSAGE} of them")
     return messages.Send(peer, bytes(data))
-
-
-def _gate_of(call: GateCall) -> messages.Gate:
-    name, *qubits = call if isinstance(call, tuple | list) and call else (None,)
-    angle = float(cast(float, qubits.pop())) if qubits and isinstance(qubits[-1], Real) else None
-    if not qubits or not all(isinstance(each, Qubit) for each in qubits) or not isfinite(angle or 0):
-        raise Refusal("bad_command", f"a gate is its name, its qubits and any finite angle, and not {call!r}")
-    return messages.Gate(name, [cast(Qubit, each).qubit for each in qubits], angle)
 
 
 class Site:
@@ -94,7 +85,7 @@ class Site:
             if (key or (link.caught_up(peer) and not deferred)) and (found := inbox.take_incoming(peer, key)):
                 return found
             if not deferred:
-                await link.news()
+                await link.news(arrival_of(key) if key else None)
             elif not key:
                 await link.read_history(deferred[0])
             else:
@@ -112,7 +103,7 @@ class Site:
     async def _fetch_deferred(self, request: Status) -> None:
         """Until the request has been introduced, if it lies in the history that the site has deferred."""
         while self._inbox.exhausted(request.request) and self._inbox.is_deferred(request):
-            await self._link.read_history(request.peer)
+            await self._link.read_history(request.peer, request.request)
 
     async def ask(self, peer: str, key: str, incoming: bool = False) -> Status:
         """How a request stands. `incoming` means that it was submitted at `peer`."""
@@ -132,9 +123,11 @@ class Site:
             await self._fetch_deferred(known)
         while not inbox.exhausted(identity):
             if (event := inbox.take_of(identity)) is not None:
+                if inbox.gaps and inbox.spans_gap(request):
+                    self._link.history.keep_up(request.peer)
                 yield event
             elif inbox.spans_gap(request):
-                await self._link.read_history(request.peer)
+                await self._link.read_history(request.peer, identity)
             else:
                 await self._link.news(identity)
 
@@ -143,6 +136,8 @@ class Site:
         inbox = self._inbox
         while True:
             if (event := inbox.take()) is not None:
+                if inbox.gaps and (peer := next(filter(self._link.caught_up, inbox.gaps), None)):
+                    self._link.history.keep_up(peer)
                 yield event
             elif inbox.gaps and (deferred := self._readable_gaps()):
                 await self._link.read_history(deferred[0])
@@ -180,10 +175,13 @@ class Site:
         await self._link.call(messages.Apply(gate, [each.qubit for each in qubits], angle), Done)
 
     async def apply_all(self, gates: Iterable[GateCall]) -> None:
-        """Many gates in one command, such as `[("h", a), ("cnot", a, b), ("rz", b, 0.5)]`."""
-        listed = [_gate_of(each) for each in gates]
-        for first in range(0, len(listed), MOST_GATES):
-            await self._link.call(messages.Gates(listed[first : first + MOST_GATES]), Done)
+        """Many gates, such as `[("h", a), ("cnot", a, b), ("rz", b, 0.5)]`. If it is refused, none is applied."""
+        for command in commands_for(gates):
+            try:
+                await self._link.call(command, Done)
+            except Refusal as refusal:
+                if not (command.joins and refusal.reason == "bad_command"):  # an older site cannot check
+                    raise
 
     async def peek(self, qubit: Qubit) -> tuple[float, float, float]:
         """For debugging: the means of X, Y and Z, given the errors and bits drawn so far. It disturbs nothing."""
@@ -251,4 +249,7 @@ async def connect(
         await link.connected()
         yield Site(link, inbox)
     finally:
-        await link.close()
+        try:
+            await link.settle_sends()
+        finally:
+            await link.close()

@@ -1,6 +1,7 @@
 """A connection to one site that reconnects by itself, resumes the events and repeats what is safe to."""
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -15,12 +16,13 @@ from msgspec.structs import asdict, replace
 
 from swapchain.client.cursor import Cursor
 from swapchain.client.dialler import Dialler, Link, encode_lines
+from swapchain.client.history import HistoryReader
 from swapchain.client.inbox import Inbox
 from swapchain.client.receipt import RECEIPT
 from swapchain.client.receiver import receive
 from swapchain.client.routes import Route
 from swapchain.client.turns import Turns
-from swapchain.client.waiters import Waiters
+from swapchain.client.waiters import Waiters, arrival_of
 from swapchain.client_protocol.messages import (
     MOST_WAITING,
     Accepted,
@@ -59,11 +61,12 @@ from swapchain.client_protocol.messages import (
 
 # All in wall seconds.
 _PING_S: Final = 1.0
-_EAGER_PING_S: Final = 0.02  # until the history has come
+_EAGER_PING_S: Final = 0.02  # while the history is being sent
 _SILENT_S: Final = 5.0  # after which the site is dialled again
 _UNUSED_S: Final = (
     5.0  # for which `accept` waits for a silent peer that seems never to have asked for anything
 )
+_SETTLE_S: Final = 10.0  # for which a program that ends waits for its site to take its last messages
 _PING_REF: Final = 0
 _USES: Final = (Measure, Take, Teleport)  # the site answers each only once
 _KEPT: Final = (Send, *_USES)  # until they are answered, even if the program has given the call up
@@ -71,6 +74,7 @@ _EVENTS: Final = (Accepted, Opened, Delivered, Ended, Void)
 _MOST_UNASKED: Final = 1000  # settled events with a peer. A longer history is fetched as the program reads it
 
 T = TypeVar("T")
+log: Final = logging.getLogger("swapchain.client")
 
 
 class ReconnectingConnection:
@@ -90,6 +94,7 @@ class ReconnectingConnection:
         self._heard = 0  # lines, on this connection
         self._heard_at_wait = 0
         self._patient_until = 0.0
+        self._progressed_at = 0.0  # when the site was last seen to get on with the history
         self._inbox = inbox
         self._reconnect_s = reconnect_s
         self._writer: asyncio.StreamWriter | None = None  # while connected
@@ -98,6 +103,7 @@ class ReconnectingConnection:
         self._unclaimed: dict[str, Answer] = {}  # by use, if the program had given the call up
         self._refs = count(1)
         self._waiters, self._lockstep = Waiters(), lockstep
+        self.history = HistoryReader(inbox, self._waiters, self._enter, route.pause_s)
         self._loop = asyncio.get_running_loop()
         self._defers = not lockstep  # where reading the history takes no simulated time
         # All of a site's clients ping at the same point of each second, so that one wake-up answers them all.
@@ -111,6 +117,19 @@ class ReconnectingConnection:
     def caught_up(self, peer: str | None = None) -> bool:
         """Whether the site has sent its history with this peer, or with all."""
         return self._to_come is not None and not (self._to_come if peer is None else peer in self._to_come)
+
+    async def settle_sends(self) -> None:
+        """Before a program ends, since only this client could tell the readers of the messages that it has given up."""
+        give_up_at = self._loop.time() + min(_SETTLE_S, self._reconnect_s)
+        while peers := {each.peer for each in self._calls.values() if isinstance(each, Send | Doubt)}:
+            if self._failure or self._loop.time() >= give_up_at:
+                log.warning(
+                    "%s has not answered, so a message to %s may be lost without its reader being told",
+                    self._site, ", ".join(sorted(peers)),
+                )  # fmt: skip
+                return
+            with self.turns:
+                await asyncio.sleep(_EAGER_PING_S)
 
     async def close(self) -> None:
         self._task.cancel()
@@ -134,19 +153,15 @@ class ReconnectingConnection:
         with self.turns:
             return await awaited
 
-    async def read_history(self, peer: str) -> None:
-        """Fetch the next page of what the site has deferred."""
-        gap = self._inbox.gaps[peer]
-        try:
-            await self.call(History(peer, int(gap.after), gap.until), Page)
-        except Refusal as refusal:
-            if refusal.retry_ms is None:
-                raise
-            await asyncio.sleep(self._route.pause_s)
+    async def read_history(self, peer: str, request: str | None = None) -> None:
+        """Fetch what the site has deferred, until there is news."""
+        await self.history.read_until(peer, self.news(request))
 
     def put_back(self, event: Event) -> None:
         self._inbox.put_back(event)
         self._waiters.wake(event.request)
+        if isinstance(event, Accepted):
+            self._waiters.wake(arrival_of(event.key))
 
     async def call(self, command: Command, expected: type[T]) -> T:
         """A use that was given up may have taken effect. The same call again then has its answer."""
@@ -269,7 +284,8 @@ class ReconnectingConnection:
     async def _use(self, link: Link) -> Link | None:
         """Until it breaks, or is silent while the site answers on a new link, which is returned."""
         self.peers, self._writer, self._to_come = link.welcome.peers, link.writer, None
-        self._patient_until = self._loop.time() + _UNUSED_S
+        self._progressed_at = self._loop.time()
+        self._patient_until = self._progressed_at + _UNUSED_S
         self._inbox.on_connected(link.welcome.run)
         self._inbox.skip_history(link.welcome)
         self._heard, self._heard_at_wait = 1, 0
@@ -309,9 +325,12 @@ class ReconnectingConnection:
             link.writer.transport.abort()
 
     def _pause_s(self, silent_s: float) -> float:
-        """Until the next ping. A connection with no call and no request under way pings half as often."""
-        if not self.caught_up():
-            return _EAGER_PING_S
+        """Until the next ping. A connection with no call and no request under way pings half as often.
+
+        One whose history is still to come pings sooner, but ever less so while the site waits for a peer.
+        """
+        if not self.caught_up() and (stuck_s := self._loop.time() - self._progressed_at) < 2 * _PING_S:
+            return max(_EAGER_PING_S, stuck_s / 2)
         is_idle = not (silent_s or self._calls or self._inbox.has_unfinished())
         period_s = 2 * _PING_S if is_idle and self._reconnect_s >= _SILENT_S else _PING_S
         return _PING_S / 2 + (self._ping_phase * _PING_S - self._loop.time()) % period_s
@@ -327,6 +346,8 @@ class ReconnectingConnection:
         if isinstance(message, _EVENTS):
             self._inbox.add(message)
             self._waiters.wake(message.request)
+            if isinstance(message, Accepted) and message.incoming:
+                self._waiters.wake(arrival_of(message.key))
         elif isinstance(message, (Measured, Status)) and message.ref:  # the most common answers
             self._answer(message.ref, message)
         elif isinstance(message, Deferred):
@@ -337,8 +358,11 @@ class ReconnectingConnection:
 
     def _take_answer(self, message: Answer) -> None:
         if isinstance(message, Page):
-            self._inbox.add_page(message)
-            self._waiters.wake_all()
+            self.history.on_page(message)
+        elif isinstance(message, Refused) and isinstance(asked := self._calls.get(message.ref or 0), History):
+            if message.retry_ms is None:
+                raise _refusal(message)
+            self.history.on_refused(asked.peer)
         if message.ref == _PING_REF:  # a site of an earlier release refuses it
             self._note_progress(message if isinstance(message, Pong) else None)
         elif isinstance(message, Refused) and message.ref is None:
@@ -352,10 +376,13 @@ class ReconnectingConnection:
             raise Refusal("history_lost", message)
         if pong and pong.hosts:
             self._route.learn(pong.hosts)
-        self._to_come = {*pong.behind, *pong.waiting} if pong else set()
+        before, self._to_come = self._to_come, {*pong.behind, *pong.waiting} if pong else set()
         if pong and self._loop.time() >= self._patient_until:
             self._to_come.difference_update(pong.unused)
-        self._waiters.wake(None)
+        if self._to_come != before:
+            self._waiters.wake_all()
+        if self._to_come != before or (pong and pong.behind):
+            self._progressed_at = self._loop.time()
 
     def _out_of_reach(self) -> ConnectionError:
         refused = f", and its port last gave {self._dialler.unproved!r}" if self._dialler.unproved else ""

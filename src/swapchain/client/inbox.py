@@ -6,7 +6,7 @@ that request has verdicts in the gap too.
 """
 
 from collections import OrderedDict
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from typing import Any, Final, cast
 
 from mypy_extensions import mypyc_attr
@@ -38,6 +38,7 @@ class Gap:
         self.until = until  # and of its own last
         self.spanning = spanning  # the unfinished requests that have verdicts in it, or may have
         self.later: dict[int, Verdict] = {}  # by number, the untaken verdicts behind it
+        self.filed = 0  # the last number that had been given out by its latest page
 
 
 @mypyc_attr(acyclic=True)
@@ -68,6 +69,11 @@ class _Untaken:
             self.filed.insert(self.first, self.filed.pop(place))
 
 
+def _age(request: Accepted) -> int:
+    """A request's identity begins with the time of its submission."""
+    return int(request.request)
+
+
 class Inbox:
     def __init__(self, cursors: dict[str, _AnyCursor], wants_history: bool = True) -> None:
         self.wants_history = wants_history
@@ -79,10 +85,12 @@ class Inbox:
         self._unsettled: dict[str, dict[str, None]] = {}  # by request: its opened pairs with no verdict
         self._events: OrderedDict[int, Event] = OrderedDict()  # by number, in the order that `take` gives
         self._by_request: dict[str, _Untaken] = {}
-        self._incoming: dict[int, Accepted] = {}
+        self._incoming: OrderedDict[int, Accepted] = OrderedDict()  # by number
+        self._by_key: dict[str, dict[int, Accepted]] = {}  # the same
         self._in_order = True  # whether those are oldest first
         self._newest = 0  # the highest identity that they have had since there were none
         self._count = 0  # of the numbers given out
+        self._taken = 0  # the number of the event that was taken last
 
     def on_connected(self, run: str) -> None:
         self.run, self._unconfirmed = run, dict(self._unfinished)
@@ -137,6 +145,7 @@ class Inbox:
             gap.after = cursor
             if isinstance(event, Ended):
                 gap.spanning.discard(event.request)
+        gap.filed = self._count
         if gap.after >= gap.until:
             del self.gaps[page.peer]
             for number, verdict in gap.later.items():
@@ -145,6 +154,10 @@ class Inbox:
                 else:
                     self._events[number] = verdict
                 gap.after = cast(Any, verdict).cursor
+
+    def is_past_page(self, peer: str) -> bool:
+        """Whether the program has got beyond the last page of this peer's gap."""
+        return self._taken >= self.gaps[peer].filed
 
     def is_deferred(self, request: Status) -> bool:
         gap = self.gaps.get(request.peer)
@@ -198,18 +211,26 @@ class Inbox:
         number, event = taken.number, taken.event
         if its.first == len(its.filed):
             del self._by_request[request]
+        self._taken = number
         if number in self._incoming:
-            del self._incoming[number]
+            key = self._incoming.pop(number).key
+            del self._by_key[key][number]
+            if not self._by_key[key]:
+                del self._by_key[key]
         if self._events.pop(number, None) is None:
             del self.gaps[event.peer].later[number]
         return event
 
     def take_incoming(self, peer: str | None, key: str | None) -> Accepted | None:
-        if not self._in_order:  # a request's identity begins with the time of its submission
-            self._incoming = dict(sorted(self._incoming.items(), key=lambda item: int(item[1].request)))
-            self._in_order = True
-        for event in self._incoming.values():
-            if peer in (None, event.peer) and key in (None, event.key):
+        if key is not None:
+            oldest_first: Iterable[Accepted] = sorted(self._by_key.get(key, {}).values(), key=_age)
+        else:
+            if not self._in_order:
+                self._incoming = OrderedDict(sorted(self._incoming.items(), key=lambda item: _age(item[1])))
+                self._in_order = True
+            oldest_first = self._incoming.values()
+        for event in oldest_first:
+            if peer in (None, event.peer):
                 self.take_of(event.request)
                 return event
         return None
@@ -242,5 +263,5 @@ class Inbox:
                 self._in_order = False
             else:
                 self._newest = int(request)
-            self._incoming[number] = event
+            self._incoming[number] = self._by_key.setdefault(event.key, {})[number] = event
         return number

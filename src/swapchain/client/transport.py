@@ -3,7 +3,7 @@
 import asyncio
 from typing import Any
 
-from swapchain.client_protocol.messages import MOST_UNREAD
+from swapchain.client_protocol.messages import LONGEST_GREETING
 from swapchain.client_protocol.poller import unwatch, watch
 from swapchain.client_protocol.stream import Stream
 
@@ -77,7 +77,7 @@ class _Transport:
 
 
 def streams_over(stream: Stream) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
-    reader = asyncio.StreamReader(MOST_UNREAD)
+    reader = asyncio.StreamReader(LONGEST_GREETING)
     protocol = asyncio.StreamReaderProtocol(reader)
     transport = _Transport(stream, protocol)
     transport.resume_reading()

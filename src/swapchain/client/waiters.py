@@ -6,6 +6,11 @@ from typing import Final
 _FEW: Final = 16  # waiters, up to which the cancelled ones are left for the next news to remove
 
 
+def arrival_of(key: str) -> str:
+    """It stands for a request that another site has yet to make. No identity is like it."""
+    return f"<{key}"
+
+
 class Waiters:
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()

@@ -3,6 +3,8 @@
 Times are simulated milliseconds. Identities are strings, because they outgrow a double.
 """
 
+from collections.abc import Iterable
+from json import dumps
 from typing import Annotated, Final, Literal
 
 from msgspec import UNSET, DecodeError, Meta, Struct, UnsetType, json
@@ -10,6 +12,7 @@ from msgspec import UNSET, DecodeError, Meta, Struct, UnsetType, json
 VERSION: Final = 1
 LONGEST_LINE: Final = 1 << 16  # bytes
 MOST_UNREAD: Final = 1 << 20  # bytes that may wait for one client
+LONGEST_GREETING: Final = 1 << 28  # bytes. A hello or a welcome has less, also in the largest network
 MOST_CLIENTS: Final = 2000  # of one site, besides those of teams
 MOST_OPEN: Final = 1024  # requests that one application, or one whole team, has submitted at one site
 MOST_WAITING: Final = 4096  # commands of one connection that have no answer yet
@@ -41,6 +44,11 @@ Key = Annotated[str, Meta(pattern=r"^[ -~]{1,48}\Z")]
 Name = Annotated[str, Meta(max_length=64)]  # of a client or a reader
 Duration = Annotated[float, Meta(gt=0, le=86_400_000)]
 Priority = Annotated[float, Meta(ge=0.001, le=1000)]
+
+
+def room_for_cursors(sites: Iterable[str]) -> int:
+    """The bytes that a hello may have beyond `LONGEST_LINE`, since it may name every site twice."""
+    return sum(2 * len(dumps(name)) + 80 for name in sites)
 
 
 def app_of(ledger_key: str) -> str:
@@ -191,10 +199,21 @@ class Gate(Struct, forbid_unknown_fields=True, omit_defaults=True):
     angle: float | None = None
 
 
+def fault_of(gate: Apply | Gate) -> str:
+    """What is wrong with its qubits or its angle, if anything."""
+    name, count = gate.gate, 2 if gate.gate in ("cnot", "cz") else 1
+    if not len(gate.qubits) == len(set(gate.qubits)) == count:
+        return f"{name} takes {'two different qubits' if count == 2 else 'one qubit'}"
+    if name.startswith("r") == (gate.angle is None):
+        return f"{name} takes {'an' if gate.angle is None else 'no'} angle"
+    return ""
+
+
 class Gates(Command):
-    """Applies them in order. If one is wrongly given, none is applied."""
+    """Applies them in order. If it is refused, none is applied."""
 
     gates: Annotated[list[Gate], Meta(max_length=MOST_GATES)]
+    joins: list[list[str]] = []  # it is refused unless later gates could join the qubits of each of these
 
 
 class Peek(Command):

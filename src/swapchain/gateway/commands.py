@@ -1,5 +1,6 @@
 """Carries out one command of a client that has said hello."""
 
+from contextlib import suppress
 from time import thread_time
 from typing import Final
 
@@ -23,12 +24,14 @@ from swapchain.client_protocol.messages import (
 from swapchain.gateway.clients import Clients
 from swapchain.gateway.connection import Agenda, Connection
 from swapchain.gateway.ledgers import Ledgers
-from swapchain.gateway.lines import parse
+from swapchain.gateway.lines import parse, parsed
 from swapchain.gateway.lockstep import Lockstep
 from swapchain.gateway.mail import Mail
 from swapchain.gateway.programs import Programs
 from swapchain.gateway.reception import Reception
 from swapchain.gateway.requests import RequestHandler, name_of
+from swapchain.gateway.senders import Senders
+from swapchain.gateway.shares import Shares
 from swapchain.gateway.slow_plans import SlowPlans
 from swapchain.gateway.subscription import Call, Subscription
 from swapchain.runtime import tally
@@ -39,13 +42,13 @@ _WHILE_STALLED: Final = Hello, Wait, Defer, History, Submit, Ask, Send, Doubt
 class Commands:
     def __init__(
         self, agenda: Agenda, counts: tally.Tally, reception: Reception, ledgers: Ledgers, lockstep: Lockstep,
-        handler: RequestHandler, mail: Mail, programs: Programs, slow_plans: SlowPlans,
+        handler: RequestHandler, mail: Mail, programs: Programs, slow_plans: SlowPlans, shares: Shares,
     ) -> None:  # fmt: skip
         self.planned_s = 0.0  # CPU seconds that submits have taken in this turn
         self._agenda, self._tally, self._reception, self._ledgers = agenda, counts, reception, ledgers
         self._lockstep, self._handler, self._mail, self._programs = lockstep, handler, mail, programs
-        self._slow_plans = slow_plans
-        self._clients = Clients()
+        self._slow_plans, self._shares = slow_plans, shares
+        self._clients, self.senders = Clients(), Senders()
 
     def handle(self, now: int, subscription: Subscription, next_up: bytes | Call) -> None:
         connection = subscription.connection
@@ -84,9 +87,7 @@ class Commands:
         elif isinstance(command, Send):
             self._send(now, connection, command)
         elif isinstance(command, Doubt):
-            if not self._clients.has_sent(connection, command.number):
-                self._mail.add_gap(connection.app, self._ledgers.number(command.peer))
-            connection.send(Done(now / 1000, command.ref))
+            self._doubt(now, connection, command)
         elif isinstance(command, Defer):
             subscription.defer(command.most)
             connection.send(Done(now / 1000, command.ref))
@@ -123,7 +124,23 @@ class Commands:
         finally:
             seconds = thread_time() - began
             self.planned_s += seconds
+            self._shares.on_submit(connection, seconds)
             self._slow_plans.note(connection.app, seconds, self._reception.subscriptions)
+
+    def _doubt(self, now: int, connection: Connection, command: Doubt) -> None:
+        """The client forgets it with the answer. So that waits, as a `send`'s does, until a note is durable."""
+        peer = self._ledgers.number(command.peer)
+        if self.senders.has_sent(connection, command.number):
+            self._mail.confirm(now, connection, peer, command.ref)
+        else:
+            self._mail.add_gap(connection, peer, command.ref)
+
+    def hear_last_doubts(self, connection: Connection) -> None:
+        """Of one that has closed. Its program may have ended, so that nobody says them again."""
+        for line in connection.last_lines:
+            if b'"doubt"' in line and isinstance(command := parsed(line), Doubt):
+                with suppress(Refusal):
+                    self._doubt(0, connection, command)
 
     def _send(self, now: int, connection: Connection, command: Send) -> None:
         peer = self._ledgers.number(command.peer)
@@ -137,5 +154,5 @@ class Commands:
             connection.has_sent = True
             for other in self._reception.attached(connection.app):
                 other.may_be_left |= other.number < connection.number
-        self._clients.send_once(connection, command.number, send)
+        self.senders.send_once(connection, command.number, send)
         self._mail.confirm(now, connection, peer, command.ref)

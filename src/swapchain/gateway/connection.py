@@ -15,6 +15,7 @@ from swapchain.gateway.lines import commands_in
 
 WIRE_BUFFER: Final = 1 << 16  # bytes of output that a wire takes before its client reads any
 _LEAST_READ: Final = 64  # bytes that a read counts for, so that a trickle too soon meets the limit
+_PER_LINE: Final = 32  # bytes that a waiting command counts for, besides its own
 _MOST_RESTING: Final = 64  # commands that wait, up to which more are read
 _END_FOLLOWS_S: Final = 0.5  # wall seconds, within which a forwarded connection's end follows its last line
 MOST_OVERTAKEN: Final = 4096  # requests; past that, all count as overtaken
@@ -81,12 +82,20 @@ class Agenda:
         self.busy: dict[Connection, None] = {}  # these have commands to carry out, or history to be sent
         self.unflushed: dict[Connection, None] = {}
         self.closed: list[Connection] = []  # and not yet forgotten
+        self.stirred: dict[
+            Connection, None
+        ] = {}  # in lockstep, and their turn or next command may have changed
         self.answered: set[str] = set()  # applications that have had a command about a request carried out
         self.gathers = False  # somebody will `flush`, so that many events can share one packet
         # Whether the site may say anything now. Another may have taken its place.
         self.may_speak: Callable[[], bool] = lambda: True
         # The `has_turn` of a connection in lockstep may have become true.
         self.on_turn: Callable[[], None] = lambda: None
+
+    def put_last(self, connections: "list[Connection]") -> None:
+        for connection in connections:
+            if connection in self.busy:
+                self.busy[connection] = self.busy.pop(connection)
 
     def flush(self) -> None:
         while self.unflushed:
@@ -96,7 +105,7 @@ class Agenda:
 class Connection:
     """Output is held back unless the site `may_speak`, however long ago it was asked for."""
 
-    def __init__(self, wire: Wire, agenda: Agenda) -> None:
+    def __init__(self, wire: Wire, agenda: Agenda, longest_hello: int) -> None:
         self.wire = wire
         self.forwarded = wire.forwarded
         self.app = ""  # until it has said hello
@@ -112,17 +121,23 @@ class Connection:
         self.closed = False
         self.last_lines: list[bytes] = []  # those that it closed on, which are never carried out
         self.lines: deque[bytes] = deque()  # one for each command
+        self.lines_read = 0
         self.due = 0  # of the lines, those that were read before the gateway's present turn began
         self.busy = False  # there is work to do for it besides its lines
         self.lockstep = False
         self.held_back = False  # its next command waits for another program's turn
+        self.paused = False  # or until its owner has a share of the site's time again
+        self.awaiting_room: dict[Callable[[int], None], None] = {}  # calls that have more answers for it
         self.batches = False  # its messages are sent as arrays
         self.unsent = 0  # bytes
         self.lines_sent = 0  # each message counts as one, also in an array
         self.lines_heard = 0  # as its last `Wait` said
         self._agenda = agenda
         self._overtaken: dict[RequestName | None, int] = {}  # with `lines_sent` then. None stands for all
+        self._longest_hello = longest_hello
         self._partial = b""
+        self._unread = 0  # what the `lines` count for
+        self._unseen = 0  # the last so many `lines` have not been looked through for what may go ahead
         self._messages: list[bytes] = []  # since the last flush
         self._left_over = b""  # what the wire has not taken
         self._has_ended = False  # its client has closed its end, behind the `lines`
@@ -139,22 +154,25 @@ class Connection:
         lines = self.lines
         if not lines:
             return True
-        is_short = len(lines) < _MOST_RESTING and (self.held_back or self._unread() < LONGEST_LINE)
-        return is_short and not self._has_ended
-
-    def _unread(self) -> int:
-        return sum(len(line) for line in self.lines)
+        if self.held_back or self.paused:  # its pings must still be found
+            return self._unread < MOST_UNREAD and not self._has_ended
+        return len(lines) < _MOST_RESTING and self._unread < LONGEST_LINE and not self._has_ended
 
     def receive(self) -> int:
         """How many bytes there were. The connection's end takes its turn after the lines before it."""
         if self.closed or (data := self.wire.read()) is None:
             return 0
         lines = (self._partial + data).split(b"\n")
-        if len(lines[0]) > LONGEST_LINE:
-            self.dismiss(Refusal("line_too_long", f"a line may have {LONGEST_LINE} bytes"))
+        longest = LONGEST_LINE if self.lines_read else self._longest_hello
+        if len(lines[0]) > longest:
+            self.dismiss(Refusal("line_too_long", f"this line may have {longest} bytes"))
         elif data:
             self._partial = lines.pop()
-            self.lines.extend(commands_in(lines))
+            for line in commands_in(lines):
+                self.lines.append(line)
+                self._unread += len(line) + _PER_LINE
+                self._unseen += 1
+                self.lines_read += 1
             self.review()
         elif self.lines:
             self._has_ended = True
@@ -164,8 +182,8 @@ class Connection:
 
     def receive_all(self) -> bool:
         """False if it met its limit, which keeps a flood from taking all the memory or all the time."""
-        room = MOST_UNREAD - self._unread()
-        while room >= LONGEST_LINE:
+        room = MOST_UNREAD - self._unread
+        while min(room, MOST_UNREAD - self._unread) >= LONGEST_LINE:
             if not (received := self.receive()):
                 return True
             room -= max(received, _LEAST_READ)
@@ -173,7 +191,32 @@ class Connection:
 
     def take_line(self) -> bytes:
         self.due, self._end_due = self.due - 1, None
-        return self.lines.popleft()
+        line = self.lines.popleft()
+        self._unread -= len(line) + _PER_LINE
+        return line
+
+    def take_ahead(self, goes_ahead: Callable[[bytes], bool]) -> list[bytes]:
+        """Out of the `lines`. Each line is looked at only once, however long it waits."""
+        lines, ahead = self.lines, []
+        unseen = [lines.pop() for _ in range(min(self._unseen, len(lines)))]
+        for line in reversed(unseen):
+            if goes_ahead(line):
+                ahead.append(line)
+                self._unread -= len(line) + _PER_LINE
+            else:
+                lines.append(line)
+        self._unseen = 0
+        return ahead
+
+    def has_room(self) -> bool:
+        """For another answer. A command waits until there is, so only events can fill the buffer."""
+        if self.unsent > WIRE_BUFFER and not self._for_room:
+            self.flush()
+        return not (self._for_room or self.closed)
+
+    def await_room(self, then: Callable[[int], None]) -> None:
+        self.awaiting_room[then] = None
+        self.ask_for_turn()
 
     def overtake(self, request: RequestName) -> None:
         """Another connection has had a command about this request, perhaps from a client that has left this one."""
@@ -231,6 +274,7 @@ class Connection:
             self.unsent += len(line) + 1
             self.lines_sent += 1
             if self.lockstep:
+                self._agenda.stirred[self] = None
                 self._agenda.on_turn()
 
     def has_turn(self) -> bool:
@@ -267,7 +311,7 @@ class Connection:
             taken = self.wire.write(data) if self._agenda.may_speak() else 0
             self._left_over = data[taken:]
             self.unsent = len(self._left_over)
-            if taken < 0 or self.unsent > MOST_UNREAD:
+            if taken < 0 or self.unsent > MOST_UNREAD + 2 * (self._longest_hello - LONGEST_LINE):
                 return self.close()
             self._watch(self._for_input, self.unsent > 0)
         self.review()
@@ -282,9 +326,11 @@ class Connection:
 
     def review(self) -> None:
         """Puts it on the agenda or takes it off. A client that does not read has nothing more done for it."""
+        if self.lockstep:
+            self._agenda.stirred[self] = None
         if self.closed:
             return
-        rests = self._for_room or (self.held_back and len(self.lines) < _MOST_RESTING)
+        rests = self._for_room or ((self.held_back or self.paused) and not (self._unseen and self.lines))
         if (self.lines or self.busy) and not rests:
             self._agenda.busy[self] = None
         else:
@@ -309,4 +355,5 @@ class Connection:
             self.lines.clear()
             self.wire.close()
             self._leave_agenda()
+            self.review()
             self._agenda.closed.append(self)

@@ -4,7 +4,7 @@ from typing import Final
 
 import msgspec
 
-from swapchain.client_protocol.messages import MALFORMED, AnyCommand, Measure, Refusal, Take, Teleport
+from swapchain.client_protocol.messages import MALFORMED, AnyCommand, Measure, Ping, Refusal, Take, Teleport
 
 _decode: Final = msgspec.json.Decoder(AnyCommand).decode
 _split: Final = msgspec.json.Decoder(list[msgspec.Raw]).decode
@@ -39,5 +39,11 @@ def parsed(line: bytes) -> AnyCommand | None:
         return None
 
 
-def is_use(line: bytes) -> bool:
-    return b'"pair"' in line and isinstance(use := parsed(line), (Measure, Teleport, Take)) and use.pair != ""
+def pair_used_by(line: bytes) -> str:
+    """Empty unless it is a use of a pair."""
+    use = parsed(line) if b'"pair"' in line else None
+    return use.pair if isinstance(use, (Measure, Teleport, Take)) else ""
+
+
+def is_ping(line: bytes) -> bool:
+    return b'"ping"' in line and isinstance(parsed(line), Ping)

@@ -7,13 +7,13 @@ that, so it keeps a note of each stream that may have unread messages, and begin
 
 from collections import Counter, deque
 from collections.abc import Iterable
-from contextlib import suppress
 from itertools import islice
 from typing import Final
 
 from msgspec import Struct, msgpack
 
 from swapchain.client_protocol.messages import (
+    MOST_HELD,
     MOST_MAIL,
     MOST_TEAM_MAIL,
     Done,
@@ -66,7 +66,7 @@ class _Stream:
         shared: Counter[str],
     ) -> None:
         """`shared` has the sizes of the `outbox` and the `unread` messages of its owner's streams with this peer."""
-        self.unread = Unread(shared)
+        self.unread = Unread(shared, self.review)
         self._notes, self._shared = notes, shared
         self._quiet = CallbackTimer(self.drop_note)
         self.is_closing = False
@@ -96,11 +96,6 @@ class _Stream:
     def add_gap(self) -> None:
         if not self._outbox or self._outbox[-1] is not None:
             self._outbox.append(None)
-
-    def send_gap(self, now: int) -> None:
-        with suppress(Refusal):  # without a note, only a restart can lose it
-            self._notes.add(now, self._peer, self._app)
-        self.transmit(now)
 
     def drop_note(self, now: int) -> None:
         if self._read >= self._acknowledged + len(self._outbox):
@@ -211,8 +206,13 @@ class Mail:
         self._endpoint, self._runtime, self._notes = endpoint, runtime, notes
         self._streams: dict[tuple[int, str], _Stream] = {}  # by peer and application
         self._shared: dict[tuple[int, str], Counter[str]] = {}  # by peer and owner
+        self._read_by: dict[Connection, dict[_Stream, None]] = {}
         self._left: list[_Stream] = []
-        self._with_gaps: dict[_Stream, None] = {}
+        self._gaps: deque[tuple[Connection, int, int | None]] = (
+            deque()
+        )  # yet to be noted: the peer and the `ref`
+        self._unnoted = self._gaps.copy()  # those for which that has failed
+        self._retry = CallbackTimer(self._note_again)
         for peer, mailing in notes.by_peer.items():
             for app in mailing.apps:
                 self._stream(peer, app).begin_with_gap()
@@ -220,10 +220,12 @@ class Mail:
     def send(self, now: int, connection: Connection, peer: int, data: bytes) -> None:
         self._stream(peer, connection.app).send(now, data, connection.lockstep)
 
-    def add_gap(self, app: str, peer: int) -> None:
-        """It takes its place at once, even while time stands still, and leaves with the next `review`."""
-        (stream := self._stream(peer, app)).add_gap()
-        self._with_gaps[stream] = None
+    def add_gap(self, connection: Connection, peer: int, ref: int | None) -> None:
+        """It takes its place at once, even while time stands still. It leaves, and is noted, with the next `review`."""
+        self._stream(peer, connection.app).add_gap()
+        if len(self._gaps) + len(self._unnoted) >= MOST_HELD:
+            raise Refusal("too_many_requests", f"{MOST_HELD} such commands wait for the disk")
+        self._gaps.append((connection, peer, ref))
 
     def confirm(self, now: int, connection: Connection, peer: int, ref: int | None) -> None:
         """Answers a `send` once the note of it is durable, which in lockstep it already is."""
@@ -244,7 +246,9 @@ class Mail:
             stream.drop_note(now)
 
     def read(self, now: int, connection: Connection, peer: int, command: Receive | Withdraw) -> None:
-        self._stream(peer, connection.app).read(now, connection, command)
+        stream = self._stream(peer, connection.app)
+        self._read_by.setdefault(connection, {})[stream] = None
+        stream.read(now, connection, command)
 
     def on_packet(self, now: int, peer: int, data: bytes) -> None:
         packet = _decode(data)
@@ -262,14 +266,34 @@ class Mail:
             stream.transmit(now)
 
     def forget(self, connection: Connection) -> None:
-        self._left += [stream for stream in self._streams.values() if stream.unread.forget(connection)]
+        for stream in self._read_by.pop(connection, ()):
+            stream.unread.forget(connection)
+            self._left.append(stream)
 
     def review(self, now: int) -> None:
         """Pass on what the readers that have left said last, and the new gaps."""
-        while self._with_gaps:
-            self._with_gaps.popitem()[0].send_gap(now)
+        if self._gaps:
+            self._note_gaps(now)
         while self._left:
             self._left.pop().review(now)
+
+    def _note_gaps(self, now: int) -> None:
+        """A `doubt` whose note cannot be written stays unanswered, so that its client says it again after a restart."""
+        gaps, self._gaps = self._gaps, deque()
+        for connection, peer, ref in gaps:
+            try:
+                self._notes.add(now, peer, connection.app, at_once=connection.lockstep)
+                self.confirm(now, connection, peer, ref)
+            except Refusal:
+                if not connection.closed:
+                    self._unnoted.append((connection, peer, ref))
+                    self._runtime.set_timer_by(self._retry, now + self._endpoint.network.base_timeout)
+            self._stream(peer, connection.app).transmit(now)
+
+    def _note_again(self, now: int) -> None:
+        self._gaps += self._unnoted
+        self._unnoted.clear()
+        self._note_gaps(now)
 
     def _stream(self, peer: int, app: str) -> _Stream:
         if (peer, app) not in self._streams:

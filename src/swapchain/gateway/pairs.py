@@ -26,6 +26,7 @@ from swapchain.client_protocol.messages import (
 from swapchain.formats.entries import BASES
 from swapchain.gateway.connection import Connection
 from swapchain.gateway.processor import FROM_Z, Processor
+from swapchain.gateway.shares import Shares
 from swapchain.hardware.device import parity
 from swapchain.protocol.applications import Pair
 from swapchain.protocol.nodes.endpoint import Endpoint
@@ -58,7 +59,8 @@ class LeaseOver(Refusal):
 
 
 class OpenPairs:
-    def __init__(self, endpoint: Endpoint, processor: Processor) -> None:
+    def __init__(self, endpoint: Endpoint, processor: Processor, shares: Shares) -> None:
+        self._shares = shares
         self._endpoint = endpoint
         self._processor = processor
         self._offered: OrderedDict[str, _Offered] = OrderedDict()
@@ -71,6 +73,12 @@ class OpenPairs:
                 if offered.used or offered.closes <= pair.opens:
                     del self._offered[oldest]
                     return
+
+    def is_open(self, now: int, app: str, identity: str) -> bool:
+        offered = self._offered.get(identity)
+        if offered is None or offered.app != app or offered.used:
+            return False
+        return self._endpoint.usable(now, offered.chain)
 
     def measure(self, now: int, connection: Connection, command: Measure) -> Measured:
         offered, basis = self._find(now, connection.app, command.pair), BASES[command.basis]
@@ -105,7 +113,7 @@ class OpenPairs:
         processor = self._processor
         sent = processor.prepare(now, connection)
         gates = [Apply("x", [sent])] * command.bit + [Apply(name, [sent]) for name in FROM_Z[command.basis]]
-        processor.apply(now, connection, [*gates, Apply("cnot", [sent, half])])
+        processor.apply(now, connection, [*gates, Apply("cnot", [sent, half])], briefly=True)
         return (
             processor.measure(now, connection, sent, "X") | processor.measure(now, connection, half, "Z") << 1
         )
@@ -115,6 +123,7 @@ class OpenPairs:
         if offered.for_processor:
             self._processor.check_room(connection, qubits)
         offered.used = True
+        self._shares.on_use(connection)
         return self._endpoint.fidelity(now, offered.chain)
 
     @contextmanager

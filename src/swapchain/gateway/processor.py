@@ -11,13 +11,16 @@ from typing import Final, Protocol
 from swapchain.client_protocol import messages
 from swapchain.client_protocol.messages import MOST_QUBITS, Apply, Basis, GateName, Refusal
 from swapchain.gateway.connection import Connection
-from swapchain.noise import noise_of
+from swapchain.gateway.shares import Shares
+from swapchain.noise import NodeNoise, noise_of
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.qubits.steps import (
     MOST_ENTANGLED,
     MOST_SHOWN,
     Abandon,
+    Aged,
     Collapse,
+    Fit,
     Gate,
     Inspect,
     Prepare,
@@ -58,15 +61,16 @@ class _Held:
 
 
 class Processor:
-    def __init__(self, endpoint: Endpoint, link: ServerLink) -> None:
-        scenario = endpoint.network.scenario
-        self._link = link
-        self._noise = noise_of(scenario.hardware.at(scenario.nodes[endpoint.me]))
+    def __init__(self, endpoint: Endpoint, link: ServerLink, shares: Shares) -> None:
+        scenario = self._scenario = endpoint.network.scenario
+        self._me, self._link, self._shares = endpoint.me, link, shares
+        self._noise = self._noise_at(endpoint.me)
         self._random = Random(f"{scenario.seed}/{endpoint.me}/{endpoint.boot}")
         self._lag = _PEER_LAGS * endpoint.network.base_timeout
         self._prefix = f"{endpoint.me}.{endpoint.boot}."
         self._count = 0
         self._held: dict[Connection, dict[str, _Held]] = {}  # by name
+        self._by_number: dict[int, _Held] = {}
         self._measured: dict[str, None] = {}
         self._abandoned: list[int] = []  # the server hears of these with the next steps
 
@@ -85,27 +89,34 @@ class Processor:
         half = TakeHalf(self._count, pair, peer, closes, now - self._lag)
         return self._add(now, owner, [half, *_pauli(flips, self._count)])
 
-    def apply(self, now: int, owner: Connection, gates: Sequence[Apply | messages.Gate]) -> None:
-        """All are checked first, and the qubit server gets them in one call."""
-        steps: list[Step] = []
-        for gate, qubits in [(gate, self._qubits_of(owner, gate)) for gate in gates]:
+    def apply(
+        self, now: int, owner: Connection, gates: Sequence[Apply | messages.Gate], briefly: bool = False
+    ) -> None:
+        """All of them or none. A qubit that is joined only `briefly`, to be measured next, needs no room."""
+        checked = [(gate, self._qubits_of(owner, gate)) for gate in gates]
+        joins = [[each.number for each in qubits] for _, qubits in checked if len(qubits) == 2]
+        steps: list[Step] = [Fit(joins)] if joins and not briefly else []
+        before = [(qubit, qubit.noisy_until) for _, qubits in checked for qubit in qubits]
+        for gate, qubits in checked:
             steps += [error for qubit in qubits for error in self._stored(now, qubit)]
             steps.append(Gate(gate.gate, [qubit.number for qubit in qubits], gate.angle or 0.0))
             if len(qubits) == 2 and self._random.random() >= self._noise.gate:
                 steps += [
                     error for each in qubits for error in _pauli(self._random.randrange(4), each.number)
                 ]
-        if steps:
-            _check(self._run(steps))
+        if steps and (result := self._run(steps)).failure:
+            for qubit, noisy_until in before:
+                qubit.noisy_until = noisy_until
+            _check(result)
+
+    def check_fit(self, owner: Connection, groups: list[list[str]]) -> None:
+        """Refuses what gates would be refused for that join the qubits of each group."""
+        if numbers := [[self._find(owner, name).number for name in group] for group in groups if group]:
+            _check(self._run([Fit(numbers)]))
 
     def _qubits_of(self, owner: Connection, command: Apply | messages.Gate) -> list[_Held]:
-        name, count = command.gate, 2 if command.gate in ("cnot", "cz") else 1
-        if not len(command.qubits) == len(set(command.qubits)) == count:
-            raise Refusal(
-                "bad_command", f"{name} takes {'two different qubits' if count == 2 else 'one qubit'}"
-            )
-        if name.startswith("r") == (command.angle is None):
-            raise Refusal("bad_command", f"{name} takes {'an' if command.angle is None else 'no'} angle")
+        if fault := messages.fault_of(command):
+            raise Refusal("bad_command", fault)
         return [self._find(owner, each) for each in command.qubits]
 
     def measure(self, now: int, owner: Connection, name: str, basis: Basis, keep: bool = False) -> int:
@@ -114,24 +125,32 @@ class Processor:
         steps = [*self._stored(now, qubit), *(Gate(each, [qubit.number]) for each in _TO_Z[basis])]
         result = self._observe(owner, steps, Collapse(qubit.number, self._random.random(), keep=keep))
         if keep:
-            for gate in FROM_Z[basis]:
-                _check(self._run([Gate(gate, [qubit.number])]))
+            _check(
+                self._run([Aged(qubit.number, now), *(Gate(each, [qubit.number]) for each in FROM_Z[basis])])
+            )
         else:
-            del self._held[owner][name]
+            del self._held[owner][name], self._by_number[qubit.number]
             self._measured[name] = None
         if len(self._measured) > _REMEMBERED:
             del self._measured[next(iter(self._measured))]
         return result.bit ^ (2 * self._random.random() < 1 - self._noise.readout)
 
     def peek_state(self, now: int, owner: Connection, name: str) -> list[tuple[float, float]]:
-        """Only the server knows which qubits are joined to it, so all of the site's get their errors."""
-        qubit = self._find(owner, name)
-        qubits = [each for held in self._held.values() for each in held.values()]
-        steps = [error for each in qubits for error in self._stored(now, each)]
-        result = self._observe(owner, steps, Inspect(qubit.number, whole=True))
-        if not result.amplitudes:
+        """The site's own qubits in the state get their errors. Those of the others are drawn only for this answer."""
+        look = Inspect(self._find(owner, name).number, whole=True)
+        result = self._observe(owner, [], look)
+        own = [self._by_number.get(each.qubit) for each in result.joined if each.site == self._me]
+        if steps := [
+            step for each in own if each and each.noisy_until < now for step in self._stored(now, each)
+        ]:
+            result = self._observe(owner, steps, look)
+        if not (amplitudes := result.amplitudes):
             raise Refusal("too_many_qubits", f"a joint state is shown for {MOST_SHOWN} qubits at most")
-        return result.amplitudes
+        for place, each in enumerate(reversed(result.joined)):
+            if each.aged_until is not None and each.aged_until < now:
+                flips = self._storage_error(self._noise_at(each.site), now - each.aged_until)
+                amplitudes = _with_error(amplitudes, flips, 1 << place)
+        return amplitudes
 
     def peek(self, now: int, owner: Connection, name: str) -> tuple[float, float, float]:
         qubit = self._find(owner, name)
@@ -143,7 +162,9 @@ class Processor:
         return self._random.randrange(4) if fails else 0
 
     def forget(self, owner: Connection) -> None:
-        self._abandoned += [qubit.number for qubit in self._held.pop(owner, {}).values()]
+        for qubit in self._held.pop(owner, {}).values():
+            self._abandoned.append(qubit.number)
+            del self._by_number[qubit.number]
 
     def _observe(self, owner: Connection, steps: list[Step], last: Collapse | Inspect) -> Result:
         """In lockstep, it comes after the other sites' earlier measurements, whoever is first in wall time."""
@@ -159,10 +180,11 @@ class Processor:
         return result
 
     def _add(self, now: int, owner: Connection, steps: list[Step]) -> str:
+        steps.append(Aged(self._count, now))
         result = self._run(steps)
         _check(self._run(steps) if result.failure == "restarted" else result)
         name = f"{self._prefix}{self._count}"
-        self._held.setdefault(owner, {})[name] = _Held(self._count, now)
+        self._held.setdefault(owner, {})[name] = self._by_number[self._count] = _Held(self._count, now)
         self._count += 1
         return name
 
@@ -178,9 +200,17 @@ class Processor:
         raise _lost()
 
     def _stored(self, now: int, qubit: _Held) -> list[Step]:
-        left, qubit.noisy_until = self._noise.storage(float(now - qubit.noisy_until)), now
+        time, qubit.noisy_until = now - qubit.noisy_until, now
+        errors = _pauli(self._storage_error(self._noise, time), qubit.number)
+        return [*errors, Aged(qubit.number, now)] if time else errors
+
+    def _storage_error(self, noise: NodeNoise, time: int) -> int:
+        left = noise.storage(float(time))
         weights = 1 + 2 * left.x + left.z, 1 - 2 * left.x + left.z, 1 - left.z, 1 - left.z
-        return _pauli(self._random.choices(range(4), weights)[0], qubit.number)
+        return self._random.choices(range(4), weights)[0]
+
+    def _noise_at(self, site: int) -> NodeNoise:
+        return noise_of(self._scenario.hardware.at(self._scenario.nodes[site]))
 
     def _run(self, steps: list[Step]) -> Result:
         if self._abandoned:
@@ -188,13 +218,24 @@ class Processor:
         try:
             result = self._link.run(steps)
         except OSError as error:
-            self._held.clear()
+            self._lose_all()
             raise Refusal(
                 "qubit_lost", f"the qubit server is out of reach, with all qubits: {error}"
             ) from None
+        self._shares.on_computed(result.cost_s)
         if result.failure == "restarted":
-            self._held.clear()
+            self._lose_all()
         return result
+
+    def _lose_all(self) -> None:
+        self._held.clear()
+        self._by_number.clear()
+
+
+def _with_error(amplitudes: list[tuple[float, float]], flips: int, bit: int) -> list[tuple[float, float]]:
+    """After a Pauli error on the qubit that has this bit of their places, but for a global phase."""
+    moved = [amplitudes[place ^ bit] for place in range(len(amplitudes))] if flips & 2 else amplitudes
+    return [(-a, -b) if flips & 1 and place & bit else (a, b) for place, (a, b) in enumerate(moved)]
 
 
 def _pauli(flips: int, qubit: int) -> list[Step]:

@@ -28,6 +28,7 @@ from swapchain.gateway.ledgers import Ledgers
 from swapchain.gateway.mail import Mail
 from swapchain.gateway.pairs import LeaseOver, OpenPairs
 from swapchain.gateway.processor import Processor, ServerLink
+from swapchain.gateway.shares import Shares
 from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.runtime.callback_timer import CallbackTimer
@@ -35,12 +36,18 @@ from swapchain.runtime.callback_timer import CallbackTimer
 
 class Programs:
     def __init__(
-        self, endpoint: Endpoint, runtime: Runtime, ledgers: Ledgers, mail: Mail, link: ServerLink
+        self,
+        endpoint: Endpoint,
+        runtime: Runtime,
+        ledgers: Ledgers,
+        mail: Mail,
+        link: ServerLink,
+        shares: Shares,
     ) -> None:
         # A pair was used too late. It is given the pair's application, peer and close, and the call that says so.
         self.on_late_use: Callable[[str, int, int, Callable[[], None]], None] = lambda *given: given[-1]()
-        self._processor = Processor(endpoint, link)
-        self.pairs = OpenPairs(endpoint, self._processor)
+        self._processor = Processor(endpoint, link, shares)
+        self.pairs = OpenPairs(endpoint, self._processor, shares)
         self._mail = mail
         self._clock_error = endpoint.network.clock_error
         self._runtime, self._ledgers, self._link = runtime, ledgers, link
@@ -86,6 +93,8 @@ class Programs:
         elif isinstance(command, NewQubit):
             connection.send(Qubit(self._processor.prepare(now, connection), at_ms, ref))
         elif isinstance(command, Apply | Gates):
+            if isinstance(command, Gates):
+                self._processor.check_fit(connection, command.joins)
             self._processor.apply(now, connection, command.gates if isinstance(command, Gates) else [command])
             connection.send(Done(at_ms, ref))
         elif isinstance(command, Peek):

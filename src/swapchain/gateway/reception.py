@@ -37,6 +37,7 @@ class Reception:
         self._cancelled: set[RequestName] = set()  # since there was last no call waiting to be taken
         self._port, self._agenda, self._endpoint, self._run = port, agenda, endpoint, run
         self._publisher, self._ledgers, self._lockstep = publisher, ledgers, lockstep
+        self._longest_hello = messages.LONGEST_LINE + messages.room_for_cursors(ledgers.peers)
 
     def attached(self, app: str) -> list[Connection]:
         subscriptions = self._publisher.subscriptions.get(app) or []
@@ -54,7 +55,7 @@ class Reception:
     def admit(self) -> list[Connection]:
         newcomers: list[Connection] = []
         while len(newcomers) < _ADMITTED and (wire := self._port.accept()):
-            wire.connection = connection = Connection(wire, self._agenda)
+            wire.connection = connection = Connection(wire, self._agenda, self._longest_hello)
             newcomers.append(connection)
             if not connection.forwarded:  # the tunnel drops a client that has left before its welcome
                 for request in self._cancelled:

@@ -9,7 +9,7 @@ from typing import Final, Protocol
 from swapchain.client_protocol.messages import owner_of, team_of
 from swapchain.gateway.connection import Connection
 
-_SLOW: Final = 0.1  # CPU seconds
+SLOW: Final = 0.1  # CPU seconds
 _BUDGET: Final = 5.0
 
 
@@ -31,7 +31,7 @@ class SlowPlans:
             connections.sort(key=lambda each: self._latest.get(owner_of(each.app), 0))
 
     def note(self, app: str, seconds: float, connections: Iterable[Connection]) -> None:
-        if seconds >= _SLOW:
+        if seconds >= SLOW:
             self._count += 1
             present = {owner_of(each.app) for each in connections} & self._latest.keys()
             self._latest = {owner: self._latest[owner] for owner in present} | {owner_of(app): self._count}

@@ -10,6 +10,7 @@ from contextlib import suppress
 from heapq import heappop, heappush
 from multiprocessing.connection import Connection
 from random import Random
+from time import monotonic, process_time
 from typing import Final
 
 from msgspec import msgpack
@@ -19,9 +20,12 @@ from swapchain.qubits.state_vector import BELL, ZERO, Amplitudes, StateVector, u
 from swapchain.qubits.steps import (
     MOST_ENTANGLED,
     MOST_SHOWN,
+    Aged,
     Collapse,
+    Fit,
     Gate,
     Inspect,
+    Joined,
     Prepare,
     Result,
     Step,
@@ -29,6 +33,8 @@ from swapchain.qubits.steps import (
 )
 
 _NOBODY: Final = -1
+_LONG_CALL: Final = 0.002  # CPU seconds
+_LATELY: Final = 10.0  # wall seconds
 
 
 class _Qubit:
@@ -36,6 +42,7 @@ class _Qubit:
         self.site = site  # that has it, or may take it
         self.state = state
         self.name = site, -1  # its first site, and its number there once that has it
+        self.aged_until: int | None = None
 
 
 def _make(amplitudes: Amplitudes, *sites: int) -> list[_Qubit]:
@@ -48,10 +55,22 @@ def _inspect(qubit: _Qubit, whole: bool) -> Result:
     state = qubit.state
     result = Result(bloch=state.bloch_vector(qubit))
     if whole and len(state.qubits) <= MOST_SHOWN:
-        result.amplitudes = state.in_order(
-            sorted(state.qubits, key=lambda each: (each is not qubit, each.name))
-        )
+        shown = sorted(state.qubits, key=lambda each: (each is not qubit, each.name))
+        result.amplitudes = state.in_order(shown)
+        result.joined = [Joined(*each.name, each.aged_until) for each in shown]
     return result
+
+
+def _fits(groups: list[list[_Qubit]]) -> bool:
+    """Whether each group can be joined, after the ones before it. Qubits that nobody has can make room."""
+    joined: dict[StateVector[_Qubit], frozenset[StateVector[_Qubit]]] = {}
+    for group in groups:
+        states = frozenset(state for each in group for state in joined.get(each.state, [each.state]))
+        if states != joined.get(group[0].state):
+            if sum(each.site != _NOBODY for state in states for each in state.qubits) > MOST_ENTANGLED:
+                return False
+            joined |= dict.fromkeys(states, states)
+    return True
 
 
 class _Untaken:
@@ -91,6 +110,12 @@ class QubitServer:
         own = self._qubits[site]
         if isinstance(step, Gate):
             return self._apply(step, [own[number] for number in step.qubits])
+        if isinstance(step, Aged):
+            own[step.qubit].aged_until = step.until
+            return Result()
+        if isinstance(step, Fit):
+            fits = _fits([[own[number] for number in group] for group in step.groups])
+            return Result("" if fits else "too_large")
         if isinstance(step, TakeHalf):
             return self._take(site, step)
         if isinstance(step, Collapse | Inspect):
@@ -129,11 +154,9 @@ class QubitServer:
         state, other = qubits[0].state, qubits[-1].state
         if other is not state:
             both = state.qubits + other.qubits
-            spare, excess = [each for each in both if each.site == _NOBODY], len(both) - MOST_ENTANGLED
-            if excess > len(spare):
-                return Result("too_large")
-            for each in spare if excess > 0 else ():
-                each.state.collapse(each, self._random.random())
+            for each in both if len(both) > MOST_ENTANGLED else ():
+                if each.site == _NOBODY:
+                    each.state.collapse(each, self._random.random())
             state.absorb(other)
             for each in other.qubits:
                 each.state = state
@@ -141,12 +164,29 @@ class QubitServer:
         return Result()
 
 
+class _Costs:
+    """Each site shares out its own time, but all share the server's. So a long call counts once for each such site."""
+
+    def __init__(self) -> None:
+        self._long_calls: dict[int, float] = {}  # by site, the wall time of its last
+
+    def of(self, site: int, seconds: float) -> float:
+        if seconds < _LONG_CALL:
+            return seconds
+        self._long_calls[site] = wall = monotonic()
+        return seconds * sum(each > wall - _LATELY for each in self._long_calls.values())
+
+
 def main(first_pair: int) -> None:
     """Serves its shard over standard input, which is a socket, until that closes."""
     server, shard, decoder = QubitServer(first_pair), Connection(0), msgpack.Decoder(tuple[int, list[Step]])
+    costs = _Costs()
     with suppress(EOFError, ConnectionError):
         while True:
-            shard.send_bytes(msgpack.encode(server.run(*decoder.decode(shard.recv_bytes()))))
+            site, steps = decoder.decode(shard.recv_bytes())
+            began, result = process_time(), server.run(site, steps)
+            result.cost_s = costs.of(site, process_time() - began)
+            shard.send_bytes(msgpack.encode(result))
 
 
 if __name__ == "__main__":

@@ -32,6 +32,19 @@ class Gate(Struct, tag=True, array_like=True):
     angle: float = 0.0
 
 
+class Fit(Struct, tag=True, array_like=True):
+    """Fails as `too_large` unless the qubits of each group can be joined. A `Gate` itself never fails."""
+
+    groups: list[list[int]]
+
+
+class Aged(Struct, tag=True, array_like=True):
+    """The qubit has had the errors of its storage up to this time."""
+
+    qubit: int
+    until: int
+
+
 class Collapse(Struct, tag=True, array_like=True):
     """Measure in Z, and free the qubit. The bit is 1 if `draw` is below the chance of that.
 
@@ -60,7 +73,15 @@ class Abandon(Struct, tag=True, array_like=True):
     qubits: list[int] | None = None
 
 
-Step = Prepare | TakeHalf | Gate | Collapse | Inspect | Abandon
+Step = Prepare | TakeHalf | Gate | Fit | Aged | Collapse | Inspect | Abandon
+
+
+class Joined(Struct, array_like=True):
+    """A qubit of a joint state, as the site that took or made it knows it."""
+
+    site: int
+    qubit: int
+    aged_until: int | None  # None for a half that has not been taken
 
 
 class Result(Struct, array_like=True):
@@ -75,3 +96,5 @@ class Result(Struct, array_like=True):
     awaited: list[int] = []  # the sites that `past` lacks
     bloch: tuple[float, float, float] = (0.0, 0.0, 0.0)
     amplitudes: list[tuple[float, float]] = []  # real and imaginary parts
+    joined: list[Joined] = []  # the qubits that those are of, from the highest bit down
+    cost_s: float = 0.0  # what all the steps count for, in seconds of the server's time

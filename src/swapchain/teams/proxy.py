@@ -9,7 +9,6 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
-from swapchain.client_protocol.messages import LONGEST_LINE
 from swapchain.client_protocol.remote import pin_of
 from swapchain.client_protocol.stream import Stream
 from swapchain.cluster.map_feed import MapFeed
@@ -66,7 +65,7 @@ class Proxy:
                 keep_alive(client)
                 client.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * DEAD_AFTER)
                 await (stream := Stream(client)).shake_hands()
-                hello = await stream.read_line(LONGEST_LINE)
+                hello = await stream.read_line(self._cluster.longest_hello)
             self._strangers.pop(client, None)
             await Session(self._cluster, stream).run(hello)
         except BROKEN:

@@ -23,14 +23,16 @@ from swapchain.client_protocol.address import (
     read_address,
 )
 from swapchain.client_protocol.messages import (
+    LONGEST_GREETING,
+    LONGEST_LINE,
     MALFORMED,
-    MOST_UNREAD,
     Hello,
     Limits,
     Refusal,
     Refused,
     Welcome,
     ref_of,
+    room_for_cursors,
     team_of,
 )
 from swapchain.client_protocol.remote import RemoteHello, digest_of, pin_in
@@ -61,6 +63,7 @@ class Cluster:
         nodes = RunFolder(path).scenario().nodes
         self.sites = {node.name: number for number, node in enumerate(nodes) if node.endpoint}
         self.pin = pin
+        self.longest_hello = LONGEST_LINE + room_for_cursors(self.sites)
         self.connections = Counter[tuple[str, str]]()  # through this host, by team and site
         self._path, self._feed, self._rank = path, feed, read_cluster_info(path).rank
         self._looking: asyncio.Task[None] | None = None
@@ -180,7 +183,7 @@ class Session:
             site.write(json.encode(hello) + b"\n")
             await site.drain()
             if (
-                await self._pass_answer(await site.read_line(MOST_UNREAD), address.proof)
+                await self._pass_answer(await site.read_line(LONGEST_GREETING), address.proof)
                 and await self._stays_to_hear()
             ):
                 self._is_through = True

@@ -30,7 +30,7 @@ from swapchain.client_protocol.address import (
     read_address,
     stays_to_hear,
 )
-from swapchain.client_protocol.messages import MOST_UNREAD
+from swapchain.client_protocol.messages import LONGEST_GREETING, LONGEST_LINE, room_for_cursors
 from swapchain.cluster.control.api import FollowShards, GetLauncher, Tunnel
 from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.control.own_hosts import are_own_hosts
@@ -100,14 +100,16 @@ def _logging_errors() -> Iterator[None]:
         log(f"a client was turned away: {describe(error)}")
 
 
-def _with_first_line(receive: Callable[[], bytes]) -> bytes:
+def _with_first_line(receive: Callable[[], bytes], longest: int) -> bytes:
     data = b""
-    while b"\n" not in data and len(data) < MOST_UNREAD and (more := receive()):
+    while b"\n" not in data and len(data) <= longest and (more := receive()):
         data += more
     return data
 
 
-def _forward_client(path: Path, shard: Shard, site: int, ours: Address, client: socket.socket) -> None:
+def _forward_client(
+    path: Path, shard: Shard, site: int, ours: Address, client: socket.socket, longest_hello: int
+) -> None:
     with _logging_errors():
         control = ControlClient(path)  # the cluster may have been brought up again, with a new key
         if shard.rank >= len(control.info.machines):  # it has just joined, and the client calls again
@@ -119,7 +121,9 @@ def _forward_client(path: Path, shard: Shard, site: int, ours: Address, client: 
         ):
             return  # this tunnel has outlived its cluster, and a copy of that is up
         client.settimeout(10)
-        hello, newline, commands = _with_first_line(lambda: client.recv(1 << 16)).lstrip().partition(b"\n")
+        hello, newline, commands = (
+            _with_first_line(lambda: client.recv(1 << 16), longest_hello).lstrip().partition(b"\n")
+        )
         if not newline:
             return
         client.settimeout(None)
@@ -128,7 +132,7 @@ def _forward_client(path: Path, shard: Shard, site: int, ours: Address, client: 
             # Likewise, only a listener that showed the site's proof has ours shown for it.
             theirs = connection.ask(Tunnel(site), Address)
             connection.send(hello.replace(ours.token.encode(), theirs.token.encode(), 1) + newline)
-            welcome = _with_first_line(lambda: connection.receive(bytes))
+            welcome = _with_first_line(lambda: connection.receive(bytes), LONGEST_GREETING)
             client.sendall(welcome.replace(theirs.proof.encode(), ours.proof.encode(), 1))
             # A client that hears the welcome can leave only after the site has seen this connection. So the site
             # knows that the client's next one is the later.
@@ -145,6 +149,7 @@ class _Tunnel:
         nodes = RunFolder(path).scenario().nodes
         self.names = {site: node.name for site, node in enumerate(nodes) if node.endpoint}
         self._path, self._within = path, within
+        self._longest_hello = LONGEST_LINE + room_for_cursors(self.names.values())
         self._open: set[int] = set()
         self._followed: set[int] = set()
         self._lock = Lock()  # for the next two
@@ -205,7 +210,7 @@ class _Tunnel:
         with client:
             try:
                 if shard and shard.state == "serving":
-                    _forward_client(self._path, shard, site, ours, client)
+                    _forward_client(self._path, shard, site, ours, client, self._longest_hello)
             finally:
                 with self._lock:
                     del self._clients[client]

@@ -84,7 +84,8 @@ def run_node(context: ShardContext, command: StartNode, pipe: ChildPipe, inboxes
         gateway.listener.on_offer = host.clients.on_offer
         gateway.programs.on_late_use = host.clients.on_late_use
         gateway.agenda.may_speak, gateway.agenda.on_turn = host.clients.may_speak, host.clients.on_turn
-        gateway.notes.on_waited = host.clients.on_waited
+        gateway.shares.pauses, gateway.shares.hold_budgets = True, context.hold_budgets
+        gateway.notes.on_waited = gateway.shares.on_planned = host.clients.on_waited
         gateway.slow_plans.budgets = context.plan_budgets
         if not command.asking:
             host.clients.cancel_soon()

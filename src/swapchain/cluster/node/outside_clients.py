@@ -32,6 +32,7 @@ _TICK: Final = 0.1  # wall seconds for which a site that has clients may go with
 _RETRY: Final = 0.02  # wall seconds, while the site has no right to serve
 _LOOK_AGAIN: Final = 500  # microseconds at least, for a refusal that waits for the other end
 _LOOK_SOON: Final = 0.005  # the same in wall seconds, while time stands still
+_CHARGE_EVERY: Final = 0.01  # wall seconds, since finding the debtors among a crowd takes a while
 _FOR_ANSWERS: Final = 0.5  # wall seconds for which an open pair may wait for a program that waits for answers
 # An outside client may ask for anything, for any time, so a drain gives it only so many base timeouts.
 _GRACE: Final = 20
@@ -61,19 +62,17 @@ class ClientServer(Protocol):
     @property
     def agenda(self) -> _Agenda: ...
 
-    def has_lockstep(self) -> bool: ...
-
     def receive(self) -> None:
         """Read what has come, and answer the hellos and pings."""
 
     def carry_out(self, now: int) -> None:
         """The commands that have been read."""
 
-    def receive_all(self) -> None:
-        """Read all that has been sent by now."""
+    def receive_all(self, app: str) -> None:
+        """Read all that this application has sent by now."""
 
-    def serve_uses(self, now: int) -> None:
-        """Of what has been read, carry out the uses alone."""
+    def serve_uses(self, now: int, app: str) -> None:
+        """Of what has been read of it, carry out the uses alone."""
 
     def serve_stalled(self) -> None:
         """Answer what takes no simulated time."""
@@ -81,8 +80,11 @@ class ClientServer(Protocol):
     def serve_timeless(self) -> None:
         """Keep in touch with the programs in lockstep, while time waits at another site."""
 
+    def is_held(self, now: int) -> bool:
+        """Whether time must wait for a program in lockstep."""
+
     def holders(self, now: int) -> set[str]:
-        """The applications in lockstep for which time must wait."""
+        """The applications of those."""
 
     def debtors(self, now: int) -> set[str]:
         """Those of them that should pay for the wait."""
@@ -207,36 +209,39 @@ class OutsideClients(Timer):
     def wait_for_programs(self, now: int) -> None:
         """Time stands still here until every program in lockstep waits, or has used up its budget."""
         self._flush()
-        holders = had_turns = self._gateway.holders(now)
-        while holders and self._await_right(holders) and self._is_present():
-            began, debtors = monotonic(), self._gateway.debtors(now)
-            self._runtime.stand_still()
-            has_work = self._await_work(_RETRY)
-            self._runtime.go_on()
-            if has_work and self._may_serve():
-                excused = self._budgets.excused_s
-                self._serve(now)
-                began += self._budgets.excused_s - excused
+        had_turns = self._gateway.holders(now)
+        while self._gateway.is_held(now) and self._await_right(now) and self._is_present():
+            debtors = self._gateway.debtors(now)
+            began, excused = monotonic(), self._budgets.excused_s
+            self._serve_holders(now, began + _CHARGE_EVERY)
+            began += self._budgets.excused_s - excused
             for app in debtors:
                 account = self._budgets.account(app)
                 account.charge(began)
                 if account.debt > FOR_LOCKSTEP:
                     account.use_up()
                     self._gateway.end_lockstep(app, Refusal("out_of_time", _OUT_OF_TIME))
-            holders = self._gateway.holders(now)
         self._runtime.cancel(self._turn)
         for app in had_turns if now > self._turn.last else ():
             self._budgets.pay(app, _EARNED)
         self._turn.last = now
 
-    def _await_right(self, holders: set[str]) -> bool:
+    def _serve_holders(self, now: int, until: float) -> None:
+        while monotonic() < until and self._gateway.is_held(now):
+            self._runtime.stand_still()
+            has_work = self._await_work(_RETRY)
+            self._runtime.go_on()
+            if not (has_work and self._may_serve() and self._serve(now)):
+                return
+
+    def _await_right(self, now: int) -> bool:
         """If it does not come back, time must go on. Their connections are then broken, as by a crash."""
         if self._right.is_held():
             return True
         self._runtime.stand_still()
         is_back = self._right.await_held()
         self._runtime.go_on()
-        for app in () if is_back else holders:
+        for app in () if is_back else self._gateway.holders(now):
             self._gateway.end_lockstep(app, Refusal("unreachable", "this machine has no majority"))
         return is_back
 
@@ -251,7 +256,7 @@ class OutsideClients(Timer):
         self._runtime.set_timer(chance, pair.closes - 1)
 
     def on_waited(self, seconds: float) -> None:
-        """The site has stood still for its disk, so its programs could use no pair meanwhile."""
+        """The site has stood still for its disk or a plan, so its programs could use no pair meanwhile."""
         self._budgets.excused_s += seconds
         for chance in self._last_chances:
             chance.postpone(seconds)
@@ -300,9 +305,9 @@ class OutsideClients(Timer):
                 self.refuse_if_over(refusal)
             if self._time_left(chance) <= 0:
                 # A use may have come in time while the site was busy. A flood must not prolong the wait.
-                self._gateway.receive_all()
+                self._gateway.receive_all(chance.app)
                 if self._may_serve():
-                    self._gateway.serve_uses(now)
+                    self._gateway.serve_uses(now, chance.app)
                     self._note_uses(now)
                 if self._time_left(chance) <= 0:
                     break
@@ -348,9 +353,9 @@ class OutsideClients(Timer):
             gateway.receive()
         if not self._may_serve():
             return False
-        if self._has_commands() or gateway.has_lockstep():
+        if self._has_commands():
             gateway.carry_out(now)
-            if gateway.has_lockstep() and gateway.holders(now):
+            if gateway.is_held(now):
                 self.on_turn()
             self._note_uses(now)
             self._note_answers()
