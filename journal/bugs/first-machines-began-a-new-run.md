@@ -16,3 +16,5 @@ We weighed an option that marks a first start. It would have broken every comman
 **Cost.** `host --up` with an empty folder takes up to a second longer to found a cluster. A new run with the key, hosts file and scenario of a cluster that had grown waits for that cluster's machines, and then names the note.
 
 **Test.** `test_a_machine_that_joined_gives_the_emptied_first_ones_their_ledgers_back` follows the message's steps, with the notes and without them.
+
+The case without notes is still open, and `test_a_first_machine_that_has_lost_its_note_too_waits_for_those_that_had_joined` is expected to fail. A second look found nothing but that option which could close it.

@@ -144,3 +144,9 @@ def test_a_machine_that_joined_gives_the_emptied_first_ones_their_ledgers_back(r
         start_the_first_empty()
     sound(rig, fleet.folder(2), range(3))
     assert_known(fleet.folder(0), told)
+
+
+@pytest.mark.xfail(reason="it looks just like a first start", raises=AssertionError, strict=True)
+def test_a_first_machine_that_has_lost_its_note_too_waits_for_those_that_had_joined(tmp_path, monkeypatch):
+    monkeypatch.setattr(Joined, "keep", lambda *_: None)
+    assert awaited(tmp_path, "empty", "empty") == [2]

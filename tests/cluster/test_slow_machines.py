@@ -1,5 +1,6 @@
 """Machines with slow disks or starved cores, in a cluster that is up: under the council's simulator, and for real."""
 
+import asyncio
 import subprocess
 import sys
 from urllib.request import urlopen
@@ -12,10 +13,17 @@ from rigs.cluster.rig import HANG_TIMEOUT, until
 from rigs.cluster.takeovers import UP, all_run, assert_audited
 from rigs.council.schedules import Storm, settle
 
+from swapchain.cluster.address_book import AddressBook
+from swapchain.cluster.config import HostConfig, RunOptions
 from swapchain.cluster.decisions.slowness import with_slowness
 from swapchain.cluster.health import Health, Lag
 from swapchain.cluster.host.folders import read_map
-from swapchain.cluster.map import Map
+from swapchain.cluster.lag_record import NEGLIGIBLE, LagReport
+from swapchain.cluster.map import Map, ServingReport
+from swapchain.cluster.map_feed import MapFeed
+from swapchain.cluster.services.copy_service import CopyService
+from swapchain.formats.folder import RunFolder
+from swapchain.scenario.load import load_scenario
 
 EVEN = [20] * 5
 
@@ -316,3 +324,13 @@ def test_a_hosts_own_work_has_that_of_its_grandchildren_once_and_none_of_strange
         stranger.communicate(b"\n")
     first, second = map(float, said.split())
     assert 0.5 <= first < 1.5 and second < 0.5
+
+
+def test_the_waits_of_a_machine_that_fetches_copies_on_trial_do_not_count_against_it(tmp_path):
+    config = HostConfig(str(tmp_path), load_scenario("demo"), RunOptions(), b"key", (), 1)
+    service = CopyService(config, RunFolder(tmp_path), MapFeed(), AddressBook([("127.0.0.1", 0)]))
+    report = ServingReport(1, lag=LagReport(Lag(1, 1), Lag(1, 1)))
+    assert service.report(report) == report
+    service._holder.keeper.holdings.gaps[0] = 5, 5
+    assert service.report(report).lag == LagReport(NEGLIGIBLE, Lag(1, 1))
+    asyncio.run(service.close())

@@ -2,11 +2,15 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.api import HostStatus
 from swapchain.cluster.copies.holder import REQUESTS, Holder
 from swapchain.cluster.health import Health
+from swapchain.cluster.lag_record import NEGLIGIBLE
+from swapchain.cluster.map import ServingReport
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.cluster.services.service import Service
@@ -23,6 +27,12 @@ class CopyService(Service):
     @property
     def failing(self) -> bool:
         return bool(self._holder.keeper.failure) or self._holder.keeper.hangs()
+
+    def report(self, report: ServingReport) -> ServingReport:
+        """A machine that fetches copies is busy, and not slow. If it is on trial, the map does not show that."""
+        if report.lag and self._holder.keeper.holdings.gaps:
+            return replace(report, lag=replace(report.lag, least=NEGLIGIBLE))
+        return report
 
     def status(self, status: HostStatus) -> None:
         map, rank, holdings = self.feed.map(), self.config.rank, self._holder.keeper.holdings
