@@ -29,3 +29,8 @@ We also thought of going by free room alone. Then another program that fills a l
 **Cost.** With room to spare, a thread counts the files every two wall seconds. On three disks of 250 MB, the case that first showed the bug used at most 127 MB, and gave the figures of `sim`.
 
 **Test.** `tests/cluster/test_room.py`.
+
+## On real machines
+
+Small disks on one machine leave a question open. Checkpoints, copies and waiting rows grow with the network and not with the disk, and they travel over a real network.
+Does `generate continental --scale 6` for 50 simulated seconds now finish on six machines of 8 cores and 8 GB of disk, with the figures of `sim`? If it cannot fit, does it say so early?
