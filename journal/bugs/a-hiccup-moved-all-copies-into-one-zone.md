@@ -13,6 +13,7 @@ The long pauses were there because each new try dropped a sound holder first, an
 - A machine in a better zone is first sent the batches *on trial*, and no write waits for it. It takes a holder's place once its copy is whole. If it was silent before, it must also keep up for 2 seconds, which doubles up to a minute and is forgotten after eight.
 - While a list lies in one zone, because the council has lost all others, the former holders outside it keep their copies.
 
+A reader of the change saw that a full socket to a machine on trial could still hold up every write. Such a trial now begins again.
 A machine that fetches copies on trial is not listed, so its own host says that its waits must not count as slowness.
 Under `run`, a machine rests only if those that work on are not all in one zone.
 

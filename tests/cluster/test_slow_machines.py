@@ -11,6 +11,7 @@ from rigs.cluster.fleet import Fleet, deliver_five, two_sites_on_one_machine
 from rigs.cluster.lagging import QUICK, SLOW_DISK, STARVED, Lagging
 from rigs.cluster.rig import HANG_TIMEOUT, until
 from rigs.cluster.takeovers import UP, all_run, assert_audited
+from rigs.cluster.up_decisions import running
 from rigs.council.schedules import Storm, settle
 
 from swapchain.cluster.address_book import AddressBook
@@ -18,7 +19,7 @@ from swapchain.cluster.config import HostConfig, RunOptions
 from swapchain.cluster.decisions.slowness import with_slowness
 from swapchain.cluster.health import Health, Lag
 from swapchain.cluster.host.folders import read_map
-from swapchain.cluster.lag_record import NEGLIGIBLE, LagReport
+from swapchain.cluster.lag_record import NEGLIGIBLE, LagRecord, LagReport
 from swapchain.cluster.map import Map, ServingReport
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.services.copy_service import CopyService
@@ -334,3 +335,17 @@ def test_the_waits_of_a_machine_that_fetches_copies_on_trial_do_not_count_agains
     service._holder.keeper.holdings.gaps[0] = 5, 5
     assert service.report(report).lag == LagReport(NEGLIGIBLE, Lag(1, 1))
     asyncio.run(service.close())
+
+
+@pytest.mark.xfail(reason="it looks like a machine under a quota", raises=AssertionError, strict=True)
+def test_the_busiest_of_many_hosts_that_share_their_cores_is_not_slow():
+    """The waits and shares were measured with ten such hosts on four cores."""
+    reports = {}
+    for rank, sample in enumerate([(0.057, 0.11), *[(0.003, 0.08)] * 4]):
+        record = LagRecord(rank, 0)
+        for _ in range(5):
+            record.begin_sync(0)
+            record.end_sync(0)
+            record.add_core_wait(*sample)
+        reports[rank] = ServingReport(1, lag=record.report({}, False, 3, 5))
+    assert not with_slowness(running(5).map, reports, takes_over=True).health_of(0).slow

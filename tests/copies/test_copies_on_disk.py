@@ -31,6 +31,7 @@ from swapchain.cluster.copies.sender import Sender
 from swapchain.cluster.copies.sources import Hosts
 from swapchain.cluster.map import Earlier, Map, Shard
 from swapchain.cluster.map_feed import MapFeed
+from swapchain.cluster.net import rpc
 from swapchain.cluster.net.rpc import serve
 from swapchain.cluster.writes.appender import Appender
 from swapchain.cluster.writes.lookout import Lookout, inode_of
@@ -660,3 +661,31 @@ def test_a_needless_copy_stays_while_the_machines_that_have_its_writes_are_silen
     cut.clear()
     cluster.wait(lambda: not any(home.glob("*/0.db")))
     assert not (home / "damaged").exists()
+
+
+def test_no_write_waits_for_a_machine_on_trial_that_reads_nothing(cluster, monkeypatch):
+    def follow(holder, line, usual=Holder._follow):
+        return (
+            stalled.append(os.dup(line.connection.socket.fileno()))
+            if holder._rank == 3
+            else usual(holder, line)
+        )
+
+    def keep_alive(connection, usual=rpc.keep_alive):
+        usual(connection)
+        for option in socket.SO_SNDBUF, socket.SO_RCVBUF:
+            connection.setsockopt(socket.SOL_SOCKET, option, 1 << 14)
+
+    stalled = []
+    monkeypatch.setattr(Holder, "_follow", follow)
+    monkeypatch.setattr(rpc, "keep_alive", keep_alive)
+    for name in "_PATIENCE", "_MOST_PATIENCE":
+        monkeypatch.setattr(owner, name, 10 * HANG_TIMEOUT)
+    cluster.start_appender()
+    cluster.await_whole(1, 2)
+    cluster.feed.publish(replace(cluster.feed.map(), zones=dict(enumerate("AABCA"))))
+    cluster.wait(lambda: stalled)
+    cluster.wait(lambda: cluster.write(1, entries=100) or stalled[1:])
+    assert cluster.shard.copies == (0, 1, 2)
+    for descriptor in stalled:
+        os.close(descriptor)

@@ -86,8 +86,11 @@ class Sender:
         if stamped:
             batch.stamp = Stamp(self._tip, shard.epoch, shard.version, self._mark[1])
             batch.nodes = shard.nodes
+        on_trial = self._connections.get(trial) if (trial := self._owner.trial) else None
         for connection in connections:
             try:
+                if connection is on_trial and not connection.has_room():
+                    raise BlockingIOError  # no write waits for it, so its trial begins again
                 connection.send(batch)
             except OSError:
                 connection.interrupt()
@@ -153,7 +156,7 @@ class Sender:
                         owner.acknowledge(link, ack, self._clock())
                         self._release()
             self._connections.pop(link, None)
-            link.attached, link.whole_from = False, inf
+            link.attached, link.whole_from, link.answers_since = False, inf, inf
             sleep(_TICK)
 
 

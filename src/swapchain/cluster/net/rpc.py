@@ -93,6 +93,10 @@ class RpcConnection:
         """Whether one has begun to come, or the other side has closed."""
         return bool(self.socket.pending()) or self._ready(select.POLLIN, 0)
 
+    def has_room(self) -> bool:
+        """Whether a small message could be sent with no wait."""
+        return self._ready(select.POLLOUT, 0)
+
     def interrupt(self) -> None:
         """It wakes whoever waits for the connection. `SSLSocket`'s own method would go on without encryption."""
         with self._lock, suppress(OSError):
