@@ -36,6 +36,7 @@ from swapchain.protocol.identities import MAX_STAMP_LEAD, stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.job import Job
+from swapchain.protocol.ledger.deadlines import Deadlines
 from swapchain.protocol.ledger.peer_state import DirtyList, PeerState
 from swapchain.protocol.ledger.repair_messages import Shown
 from swapchain.protocol.ledger.replica import LedgerReplica
@@ -122,6 +123,7 @@ class Sequencer(PeerState):
         super().__init__(context, ledger, listener, applications, dirty_list)
         self._review_at: i64 = NEVER
         self._clock_error: Final[i64] = context.network.clock_error
+        self._deadlines: Final = Deadlines(self.jobs)
         self._leased: Final = leased  # all of the site's pairs whose leases still bind
         self._unreported: Final = IdentityMap[PairEnd]()  # opened or expired here, and not reported yet
         self._reported: Final = IdentityMap[PackedEntry]()  # by the follower, and still leased here
@@ -132,6 +134,9 @@ class Sequencer(PeerState):
         # The pairs that an earlier incarnation may have opened: by chain, the request.
         self._in_doubt: dict[int, int] = {}
         self._old_leases_end: i64 = 0
+        # The closing requests that wait for a watermark from after those leases, and the earliest that will do for one.
+        self._await_watermark: list[Job] = []
+        self._watermark_wanted: i64 = NEVER
 
     def next_deadline(self) -> i64:
         return min(self.ledger.next_deadline(), self._review_at)
@@ -146,6 +151,7 @@ class Sequencer(PeerState):
 
     def on_request(self, now: i64, job: Job) -> None:
         self._review_at = min(self._review_at, job.deadline + self._clock_error)
+        self._deadlines.add(job)
 
     def on_open(self, now: i64, end_role: PairEnd, job: Job) -> None:
         self._on_decided(now, end_role)
@@ -286,7 +292,13 @@ class Sequencer(PeerState):
     def _close(self, now: i64, job: Job, cancel_reason: i64) -> None:
         if job.wants_pairs():
             job.closing, job.cancel_reason = True, cancel_reason
-            self._end_if_settled(now, job)
+            self._end_or_wait(now, job)
+
+    def _end_or_wait(self, now: i64, job: Job) -> None:
+        self._end_if_settled(now, job)
+        if job.outcome == OPEN and self._complete_until < self._old_leases_over(job):
+            self._await_watermark.append(job)
+            self._watermark_wanted = min(self._watermark_wanted, self._old_leases_over(job))
 
     def _end_if_settled(self, now: i64, job: Job) -> None:
         if job.outcome != OPEN or job.leases:
@@ -312,12 +324,10 @@ class Sequencer(PeerState):
             poll_at = self._review_unreported(now)
         for job in self._jobs_to_end(now):
             if job.closing:
-                self._end_if_settled(now, job)
-            elif job.outcome == OPEN:
+                self._end_or_wait(now, job)
+            else:
                 self._close(now, job, 0)
-            if job.closing and job.outcome == OPEN and self._complete_until < self._old_leases_over(job):
-                poll_at = min(poll_at, self._old_leases_over(job))
-        if self._is_due(now, max(poll_at, self._next_poll)):
+        if self._is_due(now, max(min(poll_at, self._watermark_wanted), self._next_poll)):
             self._send(now, self.peer, Poll())
             self._next_poll = now + self.ledger.patience
             self._review_by(self._next_poll)
@@ -333,12 +343,12 @@ class Sequencer(PeerState):
         return overdue
 
     def _jobs_to_end(self, now: i64) -> list[Job]:
-        """Those that are closing or past their deadlines, oldest first. The other deadlines get their review."""
-        jobs = [
-            job
-            for job in self.jobs.unordered()
-            if job.closing or (job.outcome == OPEN and self._is_due(now, job.deadline + self._clock_error))
-        ]
+        """Those that are past their deadlines or may have their watermark, oldest first."""
+        jobs = self._deadlines.take_until(now - self._clock_error)
+        if (first := self._deadlines.first()) is not None:
+            self._review_by(first.deadline + self._clock_error)
+        if self._complete_until >= self._watermark_wanted:
+            jobs, self._await_watermark, self._watermark_wanted = jobs + self._await_watermark, [], NEVER
         return sorted(jobs, key=lambda job: job.id) if len(jobs) > 1 else jobs
 
     def _apply_watermark(self) -> None:

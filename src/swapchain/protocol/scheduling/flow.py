@@ -16,6 +16,12 @@ from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.turns import TurnClock
 
 _URGENT_TURNS: Final = -1e15  # before all others
+_LONG_QUEUE: Final = 1024  # bookings
+
+
+def spaced(period: i64, bookings: i64) -> i64:
+    """The time between two looks through a whole queue. A long one costs no more in all than one of `_LONG_QUEUE`."""
+    return period * (1 + bookings // _LONG_QUEUE)
 
 
 @final

@@ -8,7 +8,7 @@ from mypy_extensions import i64
 from swapchain.planning.booking.pace import ALWAYS_IN_CALENDARS, IN_CALENDARS
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.job import Job
-from swapchain.protocol.scheduling.flow import Booking, Bookings, Flow
+from swapchain.protocol.scheduling.flow import Booking, Bookings, Flow, spaced
 from swapchain.protocol.scheduling.turns import TurnClock
 
 PRESSED: Final = 8  # A request is pressed if it has less time than so many pairs take in a quiet network.
@@ -82,9 +82,9 @@ class Lane(Bookings):
         Turns share a lane pair by pair. Where each of hundreds of requests gets a pair every second or two, one for
         a few pairs would take many seconds. No request passes one of a higher priority in this way.
         """
-        self.review_at = now + _REVIEW * base_timeout
-        submitted_by, highest = now - _OVERDUE * base_timeout, 0.0
         bookings = self.all()
+        self.review_at = now + spaced(_REVIEW * base_timeout, len(bookings))
+        submitted_by, highest = now - _OVERDUE * base_timeout, 0.0
         for booking in bookings:
             highest = max(highest, booking.job.priority)
         promoted = False

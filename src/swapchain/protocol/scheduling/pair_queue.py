@@ -22,7 +22,7 @@ from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.messages import Abort
 from swapchain.protocol.scheduling.circuit_pace import LONG_WAIT
 from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet, CircuitRouteState
-from swapchain.protocol.scheduling.flow import Booking
+from swapchain.protocol.scheduling.flow import Booking, spaced
 from swapchain.protocol.scheduling.open_circuits import OpenCircuits
 from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
@@ -371,6 +371,6 @@ class PairQueue(Timer):
 
     def _prune(self, now: i64) -> None:
         """Forget the pairs of requests that are cancelled or over."""
-        self._prune_at = now + self._context.network.base_timeout // 2
+        self._prune_at = now + spaced(self._context.network.base_timeout // 2, self.wanted())
         self._unagreed = vec[Booking]([booking for booking in self._unagreed if booking.job.wants_pairs()])
         self._ready.prune()
