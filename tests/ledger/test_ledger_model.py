@@ -1,4 +1,4 @@
-"""Spin checks every state of models/ledger.pml, and finds a counterexample when a rule is taken out."""
+"""Spin checks every state of models/ledger.pml and order.pml, and finds a counterexample when a rule is taken out."""
 
 import pytest
 from rigs.spin import broken_property
@@ -56,3 +56,22 @@ def test_the_properties_hold_in_every_state(tmp_path, bounds):
 )
 def test_each_rule_is_needed(tmp_path, switches, broken):
     assert broken_property(tmp_path, "ledger", f"{switches} ONLY={broken}") == broken
+
+
+@pytest.mark.parametrize("switches", ["", "TELL_EACH_STREAM_ALONE ONLY_BUILT_IN ONLY=summary_is_whole"])
+def test_the_order_of_telling_and_the_summaries_are_right_in_every_state(tmp_path, switches):
+    """The second shows that it takes an outside request to spoil a summary, which `fits` relies on."""
+    assert broken_property(tmp_path, "order", switches, "-O1") is None
+
+
+@pytest.mark.parametrize(
+    ("switch", "broken"),
+    [
+        ("TELL_EACH_STREAM_ALONE", "request_first"),
+        ("TELL_EACH_STREAM_ALONE", "summary_is_whole"),
+        ("ONLY_VERDICTS_BRING_THEIR_REQUESTS", "summary_is_whole"),
+        ("TELL_ALL_THAT_IS_DURABLE", "two_disks"),
+    ],
+)
+def test_each_rule_of_the_order_is_needed(tmp_path, switch, broken):
+    assert broken_property(tmp_path, "order", f"{switch} ONLY={broken}") == broken

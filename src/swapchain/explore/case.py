@@ -42,6 +42,9 @@ class Script(Struct, frozen=True, forbid_unknown_fields=True):
 
     steps: tuple[ClientStep, ...] = ()
     full_disks: tuple[FullDisk, ...] = ()
+    summaries: bool = (
+        False  # Sites write one after some of their clients' events, which few cases reach otherwise.
+    )
 
     def sites(self) -> set[str]:
         peers = {step.command.peer for step in self.steps if step.command}

@@ -47,8 +47,9 @@ class Received(NamedTuple):
 class ScriptedClient:
     """It outlives the site's crashes. After each it resumes, or starts over, and sends what has no answer yet."""
 
-    def __init__(self, site: str, steps: list[ClientStep], folder: Path) -> None:
+    def __init__(self, site: str, steps: list[ClientStep], folder: Path, summaries: bool = False) -> None:
         self.site = site
+        self._summaries = summaries
         self.lines: list[Received] = []
         self.unanswered: dict[int, ClientStep | Use] = {}
         self.busy_until = 0  # the last deadline that it knows of
@@ -105,6 +106,8 @@ class ScriptedClient:
             self._exchange(connection)
             if not connection.busy() and not (self._due and self._due[0][0] <= runtime.now):
                 break
+        if self._summaries:
+            _ask_for_summaries(runtime, self.lines[heard:])
         # A gateway that waits for the clock stays busy, so it is asked less and less often, and when its wait is over.
         longer = min(2 * connection.pause, _LONGEST_PAUSE)
         connection.pause = 1 if len(self.lines) > heard or not connection.busy() else longer
@@ -191,6 +194,16 @@ class ScriptedClient:
             use = messages.Teleport(opened.pair, basis, rng.randrange(2))
         share = rng.choice((0, 0, 0, 0, rng.random(), 0.999, 1.1))  # of the window
         self._plan(now + int(share * micros(opened.closes_ms - opened.at_ms)), use)
+
+
+def _ask_for_summaries(runtime: NodeRuntime, lines: list[Received]) -> None:
+    """After about half of the verdicts, so that restarts also have something to replay."""
+    assert isinstance(runtime.node, Endpoint)
+    for line in lines:
+        if isinstance(line.message, messages.Verdict) and Random(line.time).random() < 0.5:
+            peer_state = runtime.node.peer_state(runtime.node.network.names.index(line.message.peer))
+            peer_state.owe_summary()
+            peer_state.mark_dirty()
 
 
 def _command(action: ClientStep | Use) -> messages.AnyCommand:

@@ -16,6 +16,7 @@ from swapchain.explore.case import Case, ClientStep, Script
 from swapchain.explore.early_cancels import draw_early_cancels, with_many_rounds
 from swapchain.explore.held_pairs import draw_held_pairs
 from swapchain.explore.late_updates import draw_late_updates, with_late_messages
+from swapchain.explore.late_words import draw_late_words
 from swapchain.explore.lost_commits import draw_lost_commits, with_long_leases
 from swapchain.explore.quick_restarts import draw_quick_restarts, with_timetables
 from swapchain.explore.random_circuits import may_give_no_pair, with_circuits
@@ -61,6 +62,7 @@ _AIMED: Final = {
     "early cancels": _Aim(draw_small_network, with_many_rounds, draw_early_cancels),
     "tight circuits": _Aim(draw_long_network, with_tight_circuits, draw_far_requests),
     "quick restarts": _Aim(draw_long_network, with_timetables, draw_quick_restarts),
+    "late words": _Aim(draw_small_network, with_timetables, draw_late_words),
 }
 # With their shares of the cases.
 _KINDS: Final = {
@@ -75,6 +77,8 @@ _KINDS: Final = {
 }
 # Of each thousand seeds. Those that tests name for other bugs lie outside.
 SLOW_DEVICES: Final = range(500, 620)
+LATE_WORDS: Final = range(620, 660)
+MANY_SUMMARIES: Final = range(620, 800)
 # In units of the scenario's `time_scale`.
 _RECOVERY: Final = 30
 _PROBE_DEADLINE: Final = 1000
@@ -88,6 +92,7 @@ def recovery_ms(scenario: Scenario) -> float:
 def draw_case(seed: int) -> Case:
     rng = Random(seed)
     (kind,) = rng.choices(list(_KINDS), list(_KINDS.values()))
+    kind = "late words" if seed % 1000 in LATE_WORDS else kind
     base = _AIMED[kind].network(rng) if kind in _AIMED else draw_network(rng)
     purification = Purification(seed)
     base = purification.network(with_circuits(Random(f"circuits {seed}"), base))
@@ -123,7 +128,8 @@ def draw_case(seed: int) -> Case:
         base, name=f"schedule-{seed}", seed=seed, duration_ms=duration, demand=tuple(demand),
         arrivals=tuple(arrivals), faults=faults,
     )  # fmt: skip
-    script = replace(script, steps=(*steps, *_probes(scenario, steps, healed)))
+    steps += _probes(scenario, steps, healed)
+    script = replace(script, steps=tuple(steps), summaries=seed % 1000 in MANY_SUMMARIES)
     return Case(with_overrides(scenario), script)  # as it would be read from its files
 
 

@@ -1,6 +1,7 @@
 """`sim`, with an outside client at every site and with disks that fill."""
 
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 
 from swapchain.explore.case import Case
@@ -9,6 +10,7 @@ from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import micros
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
+from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.sim.simulation import Progress, Simulation
 
 
@@ -21,10 +23,14 @@ class ScriptedSimulation(Simulation):
         names = self.planner.network.names
         self.clients = {
             site: ScriptedClient(
-                names[site], [step for step in script.steps if step.site == names[site]], out
+                names[site],
+                [step for step in script.steps if step.site == names[site]],
+                out,
+                script.summaries,
             )
             for site in self.planner.network.endpoints
         }
+        self.left_open: list[tuple[str, str, int]] = []  # after the drain: a site, its peer and the request
         self._full: Counter[int] = Counter()
         self._disk_changes = sorted(
             (micros(full.at_ms) + lasts, change, names.index(full.site))
@@ -37,6 +43,14 @@ class ScriptedSimulation(Simulation):
         """All that the clients were told, in the order of time."""
         lines = (line for client in self.clients.values() for line in client.lines)
         return sorted(lines, key=lambda line: line.time)
+
+    def _open_requests(self) -> Iterator[tuple[str, str, int]]:
+        names = self.planner.network.names
+        for site in filter(self.is_running, self.clients):
+            endpoint = self.runtime(site).node
+            assert isinstance(endpoint, Endpoint)
+            for state in endpoint.peer_states.values():
+                yield from ((names[site], names[state.peer], job.id) for job in state.jobs.values())
 
     def close_sockets(self) -> None:
         for client in self.clients.values():
@@ -65,6 +79,7 @@ class ScriptedSimulation(Simulation):
                 self.run_until(self.now + 2 * self.planner.network.base_timeout, progress)
             super().drain(progress)
             if not self._script_goes_on():
+                self.left_open = list(self._open_requests())
                 return
 
     def _script_goes_on(self) -> bool:

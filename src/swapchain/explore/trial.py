@@ -91,6 +91,11 @@ def _checks(simulation: ScriptedSimulation, tables: Tables, history: History) ->
         "keys": promises.keys(history),
         "events": promises.events(history),
         "unended": promises.outcomes(history),
+        "left open": (
+            f"{site} still has request {request} open after the drain"
+            for site, peer, request in simulation.left_open
+            if frozenset((site, peer)) not in history.lost
+        ),
         "unanswered": (
             f"{client.site} never answered {step}"
             for client in simulation.clients.values()

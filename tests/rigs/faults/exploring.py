@@ -27,9 +27,9 @@ def swapchain(*arguments, **options):
     return subprocess.run(command, capture_output=True, text=True, **options)
 
 
-def assert_found(planted, folder, text, kinds):
+def assert_found(planted, folder, text, kinds, seeds=range(400)):
     """Only the cases of `SLOW_DEVICES` have emitters, or swaps and tries that take time."""
-    seeds = SLOW_DEVICES if any("emitters" in key for key in planted.needs) else range(400)
+    seeds = SLOW_DEVICES if any("emitters" in key for key in planted.needs) else seeds
     command = [sys.executable, "-c", _SEARCH.format(seeds=seeds), text, *kinds]
     result = subprocess.run(command, env=plant(planted, folder), capture_output=True, text=True)
     assert result.returncode == 0, result.stderr

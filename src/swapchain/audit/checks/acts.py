@@ -13,9 +13,9 @@ Rule = tuple[Heading, Rows, Message]  # where it is broken, and what stands agai
 
 
 class Acts:
-    def __init__(self, ledgers: Ledgers, told: Rows, kind: int) -> None:
+    def __init__(self, ledgers: Ledgers, told: Rows, kind: int, only: Rows | None = None) -> None:
         self._ledgers = ledgers
-        self.at = np.flatnonzero(told["kind"] == kind)  # their places among all that was told
+        self.at = np.flatnonzero(told["kind"] == kind) if only is None else only  # their places in `told`
         self.rows = rows = told.take(self.at)
         self.ledger, self.end = ledgers.of(rows, "b")
         self.time, self.id, self.incarnation = rows["time"], rows["id"], rows["life"].astype(np.int64)

@@ -70,7 +70,7 @@ class Copies:
         return self._held[(node * e.ID_NODES + peer) * 2 + stream]
 
     def told_of(self, told: Rows) -> Rows:
-        """For each row, whether one of these `ACT` rows tells of its entry."""
+        """For each row, whether one of these `TOLD` rows tells of its entry."""
         found = np.zeros(len(self.rows), bool)
         for tag, kind, field in _TOLD_BY:
             tagged = self.tags == tag

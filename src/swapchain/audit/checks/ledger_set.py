@@ -19,7 +19,7 @@ class LedgerRows(NamedTuple):
     """All that is known of some requests and their pairs."""
 
     entries: Rows  # `ENTRY`, with those of one stream in order
-    told: Rows  # `ACT`, with those of one end in order
+    told: Rows  # `TOLD`, with those of one end in order
     ends: Rows
     misses: Rows
 

@@ -43,6 +43,7 @@ class Notifications:
         self._cancels()
         self._deliveries()
         self._voids()
+        self._reopened()
 
     def _acts(self, kind: int) -> tuple[Acts, Rows]:
         """With the number of each one's request."""
@@ -82,6 +83,8 @@ class Notifications:
 
     def _accepts(self) -> None:
         h, (acts, request) = self._histories, self._acts(r.ACCEPT)
+        outside = (h.entered & (h.entry["serial"] == 0)).take(request)
+        self._outside_accepts = Acts(self._ledgers, self._told, r.ACCEPT, acts.at[outside]), request[outside]
         h.accept_incarnation = most(2 * request + acts.end, acts.incarnation, 2 * h.size).reshape(-1, 2)
         h.accepted = np.minimum(h.accepted, least(self._gone(acts, request), acts.time, h.size))
         acts.check(
@@ -226,7 +229,35 @@ class Notifications:
         self._voided = Numbering(2 * acts.ledger + acts.end, acts.id)
         self._told_void = least(self._voided.numbers, acts.time, self._voided.size)
         agreed = self._histories.voided.find(acts.ledger, acts.id)[1]["agreed"]
-        acts.check(lambda i: f"pair {acts.id[i]} was void", [acts.not_before(agreed)])
+        accepts, accepted = self._outside_accepts
+        request = self._histories.find(acts.ledger, acts.rows["value"])
+        lives = Numbering(2 * accepted + accepts.end, accepts.incarnation)
+        first = at(accepts.at, first_of(lives.numbers, lives.size), -1)
+        early = first.take(lives.find(2 * request + acts.end, acts.incarnation)) > acts.at
+        acts.check(
+            lambda i: f"pair {acts.id[i]} was void",
+            [
+                acts.not_before(agreed),
+                ("order", early, lambda i: f"heard of its request {acts.rows['value'][i]} only later"),
+            ],
+        )
+
+    def _reopened(self) -> None:
+        """A restarted site that is told of a request which had ended before is told of its end in the same event."""
+        h, ledgers, (acts, request) = self._histories, self._ledgers, self._outside_accepts
+        place, settled = (acts.ledger, acts.end), h.settled.take(request)
+        reopened = (settled < ledgers.last_boot[place]) & (acts.incarnation == ledgers.incarnations[place])
+        reopened &= self._endings.find(2 * request + acts.end, acts.incarnation) < 0
+        reopened &= (ledgers.lost_at.take(acts.ledger) == -NEVER) & ~ledgers.gaps.any(1).take(acts.ledger)
+        for i in np.flatnonzero(reopened).tolist():  # it may have been killed within that event
+            site = ledgers.trace_states[acts.ledger[i]][acts.end[i]]
+            reopened[i] = ledgers.drained[acts.ledger[i]] or (
+                site.last_time > acts.time[i] and not site.sealed
+            )
+        acts.check(
+            lambda i: f"request {acts.id[i]} was open",
+            [("outcome", reopened, lambda i: f"it had ended at {ms(settled[i])}")],
+        )
 
     def told_void(self, ledger: Rows, end: int, chains: Rows) -> Rows:
         """When the end was first told that each pair is void."""
