@@ -19,8 +19,10 @@ NONE: Final = -1
 _RECORD: Final = list(zip(records.FIELDS, ["<i8"] * 3 + ["<u2"] * 3 + ["u1"] * 2, strict=True))
 RECORD: Final = np.dtype(_RECORD)
 
-# A record, with its node, the number of BOOTs so far (`life`), and the half that was in the memory that it names.
-ACT: Final = np.dtype([*_RECORD, ("node", "<u2"), ("life", "<u2"), ("peer", "<u2"), ("attempt", "<u2")])
+# A record, with its node, and the half that was in the memory that it names.
+ACT: Final = np.dtype([*_RECORD, ("node", "<u2"), ("unused", "<u2"), ("peer", "<u2"), ("attempt", "<u2")])
+# A site's record of its ledger, with the number of BOOTs so far.
+TOLD: Final = np.dtype([*_RECORD, ("node", "<u2"), ("life", "<u4"), ("unused", "<u2")])
 IDENTITY: Final = 255  # a kind of act that no trace has: a sequencer's PAIR, with `id` and `value` exchanged
 
 # What became of one LOAD. A half's identity is (chain, node, peer, attempt), where the chain may be a circuit.

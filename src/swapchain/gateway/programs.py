@@ -29,6 +29,7 @@ from swapchain.gateway.mail import Mail
 from swapchain.gateway.pairs import LeaseOver, OpenPairs
 from swapchain.gateway.processor import Processor, ServerLink
 from swapchain.gateway.shares import Shares
+from swapchain.protocol.identities import LAST_TIME
 from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.runtime.callback_timer import CallbackTimer
@@ -113,6 +114,8 @@ class Programs:
         until = ceil(round(1000 * command.ms, 2)) + (0 if command.until else now)
         if until < now:
             raise Refusal("too_late", f"it is already {now / 1000:.3f} ms")
+        if until >= LAST_TIME:
+            raise Refusal("too_far", "that time lies past the end of this cluster's clock")
         self._at(until, connection, partial(_wake, connection, command.ref))
 
     def _at(self, time: int, connection: Connection, answer: Callable[[int], None]) -> None:

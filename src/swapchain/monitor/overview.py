@@ -14,9 +14,11 @@ from swapchain.cluster.learnt import Learnt
 from swapchain.cluster.tolerance import Tolerance, tolerance
 from swapchain.formats.scenario_model import Scenario
 from swapchain.monitor.waiting import waiting_for
+from swapchain.protocol.identities import LAST_TIME
 from swapchain.scenario.faults import fault_table
 
 _SHOWN: Final = 8
+_CLOCK_USED: Final = 0.9  # of its range. At the speed of `auto`, the rest lasts eight wall days
 
 NodeState = Literal["up", "paused", "down"]
 
@@ -91,7 +93,8 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
         learnt.unacknowledged()
         + [warning for status in shares for warning in status.warnings]
         + of_clients
-        + _sick_spares(machines, statuses),
+        + _sick_spares(machines, statuses)
+        + _clock_running_out(foremost.now / 1000),
         waiting_for(status for status in shares if not (status.stuck and status.spare)),
         len(scenario.nodes),
         dict(sorted(nodes.items())),
@@ -132,6 +135,15 @@ def _sick_spares(machines: tuple[Machine, ...], statuses: dict[int, HostStatus])
     ]
 
 
+def _clock_running_out(time_ms: float) -> list[str]:
+    days = max(LAST_TIME / 1000 - time_ms, 0) / 86_400_000
+    warning = (
+        f"The cluster's clock has {days:,.1f} simulated days left, and takes no request that would outlast it. "
+        "Move the clients to a new cluster."
+    )
+    return [warning] * (1000 * time_ms > _CLOCK_USED * LAST_TIME)
+
+
 def problems(view: Overview) -> Iterator[str]:
     """What is wrong just now. A machine with a copy that is not whole is `ready`."""
     for name, phase in view.machines.items():
@@ -145,6 +157,7 @@ def problems(view: Overview) -> Iterator[str]:
     yield from view.disk_errors
     yield from (f"{loss}. Give `swapchain status --acknowledge` to accept that" for loss in view.losses)
     yield from view.can_lose.shortfalls
+    yield from _clock_running_out(view.time_ms)
     if view.waiting_for:
         yield f"the cluster waits for {view.waiting_for}"
 

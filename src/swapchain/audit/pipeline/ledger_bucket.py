@@ -23,12 +23,12 @@ from swapchain.audit.groups import Numbering
 from swapchain.audit.pipeline.open_requests import OpenRequests
 from swapchain.audit.pipeline.partial_result import LOST_LEDGERS, PartialResult
 from swapchain.audit.rows import (
-    ACT,
     COPY,
     END,
     ENTRY,
     MISS,
     NEVER,
+    TOLD,
     Rows,
     distinct,
     join,
@@ -43,7 +43,7 @@ from swapchain.formats import records as r
 
 # The tables that it reads, each with its rows' type and the field that names the other end.
 TABLES: Final = {
-    "told": (ACT, "b"),
+    "told": (TOLD, "b"),
     "disks": (COPY, "peer"),
     "ends": (END, "far"),
     "misses": (MISS, "far"),

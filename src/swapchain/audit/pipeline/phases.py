@@ -43,12 +43,14 @@ from swapchain.audit.rows import (
     IDENTITY,
     NEVER,
     RECORD,
+    TOLD,
     Rows,
     as_acts,
     distinct,
     join,
     one_of,
     pick,
+    widened,
 )
 from swapchain.audit.traces import TraceState, goes_back, is_as_read, note_gap_ahead, read_chunks, skip_to
 from swapchain.formats import records as r
@@ -218,7 +220,7 @@ class Auditor:
             acts = join([acts, pair_identities(self.context, acts)])
         out["acts"].add(acts, self.buckets.of_chains(acts["id"]))
         chosen = np.flatnonzero(_TOLD.take(kinds))
-        told = as_acts(chunk.take(chosen), trace_state.node)
+        told = widened(chunk.take(chosen), TOLD, trace_state.node)
         told["life"] = len(trace_state.boots) + np.searchsorted(np.flatnonzero(kinds == r.BOOT), chosen)
         out["told"].add(told, self.buckets.of_ledgers(told["node"], told["b"]))
         if not detached.any():
