@@ -35,6 +35,8 @@ An outside check found three ways in which a restored folder that had not yet be
 
 ## What stays
 
+[A later design](proving-a-start.md) has lifted the last three of these.
+
 - The audit's tables have the protocol's own numbers, whose columns have 64 bits.
 - A folder that is copied back by hand makes no jump. Its hosts would have to agree on one time that lies after every old stamp and before every new one, also when a machine is away, and a wrong one would rename pairs that clients know. A `chmod -R` would count as a restore, too.
 - Two restores that are made a second apart have positions that are a million apart. So the earlier one's ledgers can count up into the positions that the other gives out.

@@ -40,7 +40,6 @@ def test_a_ledger_outlasts_the_loss_of_its_machine_and_its_mirror(rig):
     assert knows(fleet.folder(home), a, b, "precious")
 
 
-@xfail(reason="the numbers jump only at `swapchain restore`")
 def test_a_copy_that_is_put_back_gives_no_position_out_again(lab):
     lab.up()
     lab.down()

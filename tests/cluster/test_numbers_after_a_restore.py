@@ -1,6 +1,8 @@
-"""A restored cluster gives no position and no identity to a second pair or request."""
+"""A cluster that has been set back, in whatever way, gives no position, identity or cursor out a second time."""
 
+import secrets
 import shutil
+from itertools import pairwise
 from time import time_ns
 
 import pytest
@@ -9,8 +11,11 @@ from rigs.cluster.lab import knows
 from rigs.cluster.rig import HANG_TIMEOUT
 from rigs.cluster.steady_clients import SteadyClients, assert_known
 
-from swapchain.client import Delivered, Opened, connect
+from swapchain.client import Delivered, Opened, Refusal, connect
+from swapchain.cluster import continuity
 from swapchain.cluster.backup import archive
+from swapchain.cluster.clock import high_water_mark
+from swapchain.cluster.clock.high_water_mark import HighWaterMark
 
 
 def delivered_pairs(site, request):
@@ -118,7 +123,6 @@ def test_the_ledger_files_of_the_lost_part_are_cut_back_before_the_first_start_t
     assert ask(lab, "first", 2) == first
 
 
-@pytest.mark.xfail(reason="a restore's positions have no upper end", strict=True, raises=AssertionError)
 def test_two_folders_that_were_restored_together_share_no_position(lab, monkeypatch):
     lab.up()
     lab.do("backup", lab.out, "file")
@@ -132,6 +136,87 @@ def test_two_folders_that_were_restored_together_share_no_position(lab, monkeypa
         positions += [position for position, _ in ask(lab, "new", 20)[1]]
         lab.kill_all()
     assert len(set(positions)) == len(positions)
+
+
+def test_a_clock_that_is_behind_or_stands_still_gives_no_jump_twice(monkeypatch):
+    run, jumps = secrets.token_hex(), []
+    for seconds in 1_800_000_000, 1_800_000_000, 1_700_000_000:
+        monkeypatch.setattr(continuity, "time_ns", lambda seconds=seconds: seconds * 10**9)
+        jumps.append(continuity.next_jump(run, 0, True))
+    jumps.append(continuity.next_jump("on another machine", jumps[-1], False))
+    assert jumps[0] == 1_800_000_000 * 10**6
+    assert all(later >= earlier + 10**10 for earlier, later in pairwise(jumps))
+
+
+def revert(folder, snapshot):
+    """As a block-level snapshot does it, which leaves no sign in the files that tell a copy."""
+    for file in folder.rglob("*"):
+        if file.is_file() and not (snapshot / file.relative_to(folder)).exists():
+            file.unlink()
+    for file in snapshot.rglob("*"):
+        if file.is_file() and file.name != "scenario.json":
+            (folder / file.relative_to(snapshot)).write_bytes(file.read_bytes())
+    assert not HighWaterMark(folder).copied
+
+
+def cursors(lab, **resuming):
+    with connect(lab.out, "a", timeout_s=HANG_TIMEOUT, **resuming) as site:
+        request = site.ask("b", "new")
+        return [int(event.cursor) for event in site.follow(request) if isinstance(event, Delivered)]
+
+
+@pytest.mark.parametrize("stop", ["down", "kill_all"])
+def test_they_jump_after_a_snapshot_and_not_after_a_plain_restart(lab, stop):
+    lab.up()
+    first = ask(lab, "first", 2)
+    getattr(lab, stop)()
+    snapshot = shutil.copytree(lab.out, lab.path / "snapshot", ignore=shutil.ignore_patterns("*.sock"))
+    lab.up()
+    lost_request, lost_pairs = ask(lab, "new", 3)
+    lost_cursors = cursors(lab)
+    assert ([position for position, _ in lost_pairs], lost_cursors) == ([2, 3, 4], [4, 5, 6])
+    getattr(lab, stop)()
+    revert(lab.out, snapshot)
+    lab.up()
+    assert ask(lab, "first", 2) == first
+    request, pairs = ask(lab, "new", 5)
+    assert int(request) > int(lost_request) and pairs[0][0] > 10**15
+    with pytest.raises(Refusal, match="jump over it"):
+        cursors(lab, after={"b": lost_cursors[1]})
+    new = cursors(lab, after={"b": 3})
+    assert new == cursors(lab) == list(range(pairs[0][0], pairs[0][0] + 5))
+    assert cursors(lab, after={"b": new[0] - 1}) == new  # which the client gives to a void of its own
+    lab.down()
+    lab.up()
+    assert ask(lab, "next", 1)[1][0][0] == pairs[-1][0] + 1
+
+
+def test_they_jump_after_a_reboot_which_leaves_no_proof(lab, monkeypatch):
+    lab.up()
+    ask(lab, "first", 2)
+    lab.down()
+    monkeypatch.setattr(high_water_mark, "boot_id", lambda: "an earlier one")
+    (mark := HighWaterMark(lab.out)).write(mark.time)
+    lab.up()
+    assert ask(lab, "new", 1)[1][0][0] > 10**15
+    assert lab.down() == []
+
+
+def test_copies_of_several_machines_folders_all_make_the_same_jump(rig):
+    folder = start(rig, 3)
+    SteadyClients(folder, "kept").stop()
+    rig.do("down", folder)
+    rig.expect_no_processes()
+    copy, told = shutil.copytree(rig.out, rig.path / "copy"), []
+    for _ in range(2):
+        told.append(SteadyClients(folder := start(rig, 3)).stop())
+        assert_known(folder, told[-1])
+        rig.kill_all()
+        shutil.rmtree(rig.out)
+        shutil.copytree(copy, rig.out)
+    old, new = ([pair for _, *pairs in each.values() for pair in pairs] for each in told)
+    assert max(position for position, _ in old) < 10**15 < min(position for position, _ in new)
+    assert min(int(identity) for _, identity in new) > max(int(identity) for _, identity in old)
 
 
 def test_pairs_are_used_and_requests_cancelled_by_their_new_names(lab):

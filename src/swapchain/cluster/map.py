@@ -371,11 +371,20 @@ class ShardReport(Struct, tag=True, omit_defaults=True):
 ShardEvent = HostEvent | ShardReport
 
 
+class Continuity(Struct, frozen=True, omit_defaults=True):
+    """What the leader needs to know of a folder to make clients' numbers jump. See `cluster/continuity.py`."""
+
+    unproven: bool = False  # the folder may have been set back
+    unused: int = 0  # no node has used this time or a later one, as far as the folder knows
+    jump: int = 0  # that this host offers
+
+
 class FolderAtStart(Struct, frozen=True, omit_defaults=True):
     """What a host has started with. Once a map has counted it in, it has caught up, and reports the default."""
 
     kind: FolderKind = "sound"
     has_log: bool = True  # the council's files are there
+    continuity: Continuity = Continuity()
 
 
 class Report(Struct, frozen=True, omit_defaults=True):

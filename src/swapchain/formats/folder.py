@@ -20,7 +20,7 @@ from swapchain.files.presence import exists, is_dir, is_file, matching
 from swapchain.formats.scenario_model import Action, Scenario
 from swapchain.formats.seal import Seal
 
-FORMAT = 8
+FORMAT = 9
 SEALS = "sealed-code.json"
 _EVIDENCE = (".db", ".db-wal", ".jsonl")
 

@@ -24,10 +24,13 @@ class Start(NamedTuple):
 
 
 class Restore(NamedTuple):
-    """Of a backup. Clients' identities and positions jump at each, as `gateway/numbering.py` explains."""
+    """Of a backup, or of whatever a start may have gone on from. `gateway/numbering.py` says what it is for."""
 
-    time: int  # the backup's nodes had acted only at earlier times
-    wall_time: int  # microseconds since 1970
+    time: int  # the nodes had acted only at earlier times
+    wall_time: int  # microseconds since 1970, or more
+    at_start: bool = False  # It is a start that could not prove that it continues the last. Cursors jump too.
+    # The verdicts that a backup has on one disk only: the sequencer, the follower, and the place of the first.
+    unagreed: tuple[tuple[int, int, int], ...] = ()
 
 
 class Lineage(Struct, frozen=True, array_like=True):
@@ -67,8 +70,13 @@ class Lineage(Struct, frozen=True, array_like=True):
         """A copy with an earlier stamp may have writes from after the backup, since a write needs no decision."""
         return self.has(tip) and not 0 < tip[1] < self.restored
 
+    @property
+    def last_jump(self) -> int:
+        return self.restores[-1].wall_time if self.restores else 0
+
     def restores_since(self, other: "Lineage") -> list[Restore]:
-        return [restore for restore in self.restores if restore not in other.restores]
+        """Those of backups, which give up all that came after their times."""
+        return [each for each in self.restores if not (each.at_start or each in other.restores)]
 
     def includes(self, other: "Lineage") -> bool:
         return self.has(other.tip)

@@ -24,6 +24,7 @@ from swapchain.gateway.request_index import RequestIndex, Topic, Unfinished
 from swapchain.gateway.subscription import ACCEPTED, DELIVERED, ENDED, OPENED, VOID, Subscription
 from swapchain.protocol.applications import Pair
 from swapchain.protocol.identities import is_made_by, stamp_of
+from swapchain.protocol.ledger.stream import Stream
 from swapchain.runtime.applications import result
 
 _pack: Final = msgpack.Encoder().encode
@@ -36,6 +37,12 @@ class EventPublisher:
         self._run = run
         self._numbering = numbering
         self.subscriptions: dict[str, list[Subscription]] = {}  # by application
+        self._least = 0  # position and cursor of the next verdict
+        index.last_jump = numbering.last_jump
+
+    def reach(self, me: int, verdicts: Stream, place: int) -> None:
+        """The next verdict is the one at that place of the sequencer's stream."""
+        self._least = self._numbering.jump_before(me, verdicts, place)
 
     def unfinished(self, request: int) -> Unfinished:
         return self.index.unfinished[self._numbering.name(request)]
@@ -64,7 +71,7 @@ class EventPublisher:
     def delivered(self, pair: entries.Delivered, position: int, follower: bool) -> None:
         its, chain, grade = self.unfinished(pair.request), pair.chain, pair.grade
         peer, name = its.topic.peer, self._numbering.name(chain)
-        position = self.index.skip_to(peer, position, self._numbering.least_position(chain))
+        position = self.index.skip_to(peer, position, max(self._least, self._numbering.least_position(chain)))
         its.status.delivered += 1
         event = Delivered(its.request, peer, 0, name, position, GRADES[grade], pair.fidelity)
         if grade == MEASURED:
@@ -93,7 +100,7 @@ class EventPublisher:
         Programs keep their cursors for good, so what goes into the digest must never change.
         """
         cursor, history = self.index.latest(its.topic)
-        verdict.cursor = its.status.cursor = cursor + 1
+        verdict.cursor = its.status.cursor = max(cursor + 1, self._least)
         digest = _DIGEST.copy()
         digest.update(_pack((history if cursor else self._run, its.request, its.key, facts)))
         verdict.history = digest.hexdigest()

@@ -83,10 +83,12 @@ class SiteListener:
     def delivered(self, now: int, peer: int, request: int, pair: Delivered, position: int) -> None:
         self._positions.set(peer, pair.chain)
         self._shown.on_verdict(peer, request, pair.chain)
+        self._reach(peer)
         self._publisher.delivered(pair, position, self._me > peer)
 
     def voided(self, now: int, peer: int, request: int, chain: int) -> None:
         self._shown.on_verdict(peer, request, chain)
+        self._reach(peer)
         self._publisher.voided(request, chain)
 
     def cancelled(self, now: int, peer: int, request: int) -> None:
@@ -94,8 +96,16 @@ class SiteListener:
 
     def ended(self, now: int, peer: int, request: int, outcome: int, reason: int) -> None:
         self._shown.on_ended(peer, request)
+        self._reach(peer)
         self._publisher.ended(request, outcome, reason)
         self._handler.on_ended(peer, request)
+
+    def _reach(self, peer: int) -> None:
+        """A replay says for itself where it is."""
+        if self._numbering.last_jump and peer not in self._ledgers.not_replayed:
+            ledger = self._endpoint.peer_states[peer].ledger
+            verdicts = ledger.own if self._me < peer else ledger.copy
+            self._publisher.reach(self._me, verdicts, verdicts.told - 1)
 
     def message(self, now: int, peer: int, data: bytes) -> None:
         self._mail.on_packet(now, peer, data)

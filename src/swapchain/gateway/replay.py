@@ -105,7 +105,8 @@ def replay_ledger(
     """From the mark up to what has been `told` of the streams. It reads them from the disk, a part at a time."""
     peer = own.peer
     start = mark.summary
-    told = _pairs_told(own if me < peer else copy, start, last_chain)
+    verdicts = own if me < peer else copy
+    told = _pairs_told(verdicts, start, last_chain)
     jobs: dict[int, Job] = {}  # the open ones, and the pairs that each is owed
     owed: dict[int, int] = {}
 
@@ -122,11 +123,12 @@ def replay_ledger(
     for each in start.requests:
         reopen(each.request, each.pairs)
     position, telling = start.position, False
-    for _, _, entry in Replay(own, copy, me, start, nodes).entries():
+    for _, place, entry in Replay(own, copy, me, start, nodes).entries():
         if isinstance(entry, Request):
             reopen(entry, 0)
         elif isinstance(entry, (Delivered, Void, Ended)) and (job := jobs.get(entry.request)):
             outside = not job.serial
+            publisher.reach(me, verdicts, place)
             if isinstance(entry, Delivered):
                 # A site hears of pairs without a gap, so from the first outside pair that it has not been told
                 # of, it is told of the built-in clients' too.

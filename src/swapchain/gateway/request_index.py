@@ -4,6 +4,7 @@ What is new stays in memory until its ledger has a summary. Then it goes into a 
 A restarted site goes on from the mark, and reads older rows only when a client asks for them.
 """
 
+from bisect import bisect_left
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Final, final
@@ -25,7 +26,7 @@ _decode_verdict: Final[Callable[[bytes], Verdict]] = msgspec.json.Decoder(Verdic
 
 @final
 class Topic:
-    """One application's share of one ledger. Its verdicts are numbered from 1, in the ledger's order."""
+    """One application's share of one ledger. Its verdicts are numbered in order, from 1 and from each jump."""
 
     def __init__(self, app: str, peer: str) -> None:
         self.app: Final = app
@@ -90,6 +91,7 @@ class _Sieve:
 class RequestIndex:
     def __init__(self, path: Path, restarted: bool, owner: str = "") -> None:
         self.unfinished: dict[str, Unfinished] = {}  # by identity
+        self.last_jump = 0  # as in `Numbering`
         self._ledgers: dict[str, _Ledger] = {}  # by peer
         self._latest: dict[str, tuple[int, str]] = {}  # by the topic's name
         self._restarted = restarted
@@ -163,14 +165,24 @@ class RequestIndex:
 
     def verdict_at(self, topic: Topic, cursor: int) -> Verdict | None:
         rows = self.verdicts(topic, cursor - 1, 1) if cursor else None
-        return _decode_verdict(rows[0][2]) if rows else None
+        return _decode_verdict(rows[0][2]) if rows and rows[0][0] == cursor else None
+
+    def may_come(self, topic: Topic, cursor: int, verdicts: int) -> bool:
+        """Whether one of the topic's next so many verdicts may get that cursor."""
+        last = self.latest(topic)[0]
+        return last < cursor and any(0 <= cursor - first < verdicts for first in (last + 1, self.last_jump))
+
+    def has_more(self, topic: Topic, after: int, most: int) -> bool:
+        """Whether over so many verdicts follow that cursor. Across a jump, only a few thousand are counted."""
+        apart, counted = self.latest(topic)[0] - after > most, min(most, _MOST_UNSAVED)
+        return apart and (after >= self.last_jump or len(self.verdicts(topic, after, counted + 1)) > counted)
 
     def verdicts(self, topic: Topic, after: int, limit: int) -> list[tuple[int, str, bytes]]:
         """The cursor, the request and the line of each."""
         query = "SELECT cursor, request, line FROM verdicts WHERE peer = ? AND app = ? AND cursor > ?"
         rows = self._read(topic.peer, f"{query} ORDER BY cursor LIMIT ?", topic.app, after, limit)
         if unsaved := self._ledger(topic.peer).verdicts.get(topic.app):
-            first = max(after + 1 - unsaved[0][0], 0)
+            first = bisect_left(unsaved, (after + 1,))
             rows += unsaved[first : first + limit - len(rows)]
         return rows
 

@@ -168,7 +168,9 @@ class Subscription:
         lines: list[bytes] = []
         introduced, size = set[str](), 0
         most = min(max(command.until - command.after, 0), 2 * _PER_TURN)
-        for _, request, line in index.verdicts(Topic(self.connection.app, peer), command.after, most):
+        for cursor, request, line in index.verdicts(Topic(self.connection.app, peer), command.after, most):
+            if cursor > command.until:  # after a jump
+                break
             if request not in introduced:
                 introduced.add(request)
                 lines.append(encode(_accepted(index.status(peer, request))))
@@ -182,7 +184,7 @@ class Subscription:
     def _skip_if_long(self, topic: Topic, most: int) -> None:
         peer, after = topic.peer, self._behind[topic.peer]
         cursor, history = self._index.latest(topic)
-        if cursor - after > most:
+        if self._index.has_more(topic, after, most):
             known = {each.request: each for each in self._index.unfinished_of(topic)} | self._introduced
             spanning = [each for each in known.values() if each.peer == peer and each.cursor > after]
             self.connection.send(Deferred(peer, cursor, history, [each.request for each in spanning]))
@@ -218,10 +220,13 @@ class Subscription:
             if last in (None, verdict.history, subject(verdict)):
                 return True
             why = "the ledger has other events up to there"
-        elif cursor <= (end := self._index.latest(topic)[0]) + self._ledgers.most_untold(topic):
+        elif not last and self._index.verdict_at(topic, cursor + 1):  # just before a jump
+            return True
+        elif self._index.may_come(topic, cursor, self._ledgers.most_untold(topic)):
             return False
         else:
-            why = f"the ledger ends at {end}"
+            end = self._index.latest(topic)[0]
+            why = f"the ledger ends at {end}" if cursor > end else "the ledger's cursors jump over it"
         message = (
             f"the cursor for {peer} is {cursor}, but {why}: it is from another run or application, or from "
             "a history that a restore gave up, or both sites have lost their disks"

@@ -13,6 +13,7 @@ from zstandard import ZstdCompressor, ZstdDecompressor
 
 from swapchain.cluster.admission import MAP
 from swapchain.cluster.backup.new_folder import new_folder
+from swapchain.cluster.backup.unagreed import unagreed_verdicts
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.cluster.control.file_stream import Block, read_blocks, write_blocks
 from swapchain.cluster.map import Map
@@ -55,7 +56,9 @@ def restore(path: Path, out: Path) -> None:
 
 def _note_restore(folder: RunFolder) -> None:
     map = read_json(folder.path / MAP, Map)
-    restore = Restore(HighWaterMark(folder.path).time, time_ns() // 1000)
+    restore = Restore(
+        HighWaterMark(folder.path).time, time_ns() // 1000, unagreed=(*unagreed_verdicts(folder),)
+    )
     lineage = replace(map.lineage, restores=(*map.lineage.restores, restore))
     note_lineage(folder.disks, lineage)
     # Only its owner may read the map, since it may have the key of the certificate for teams.

@@ -35,6 +35,7 @@ class HighWaterMark:
         self.copied = bool(self.time) and (
             stored.birth not in (None, self._birth) or is_backdated(self._file)
         )
+        self.is_of_another_boot = stored.boot_id not in ("", boot_id())
         # `clock` is never synced. If it is as new as the mark, so are the traces.
         copy = _read(self._copy)
         same_cache = stored.boot_id == boot_id() and not self.copied

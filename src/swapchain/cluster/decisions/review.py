@@ -4,6 +4,8 @@ Every decision is in the folders of a majority of the voters. So the map lacks n
 folder. Otherwise the others may have gone on without the sound ones, which would then know nothing of it, whether
 their machines were down, frozen or cut off. The cluster still starts, but it believes nothing that a later decision
 may have undone. No host uses a right to serve before this review, or stores the map.
+
+If all nodes start anew from folders that may have been set back, the numbers that clients are told jump.
 """
 
 from collections.abc import Collection, Iterator, Mapping
@@ -14,6 +16,7 @@ from msgspec.structs import replace
 from swapchain.cluster.council.quorum import is_in_every_majority
 from swapchain.cluster.council.rules import View
 from swapchain.cluster.map import FolderAtStart, Map, Review, ServingReport
+from swapchain.formats.lineage import Restore
 
 _AWAITED_FOR: Final = 5.0  # wall seconds from an election, for a voter whose folder might clear a doubt
 
@@ -29,6 +32,10 @@ def reviewed(map: Map, view: View[ServingReport]) -> Map | None:
         return None
     if in_doubt and unheard and view.led_s < _AWAITED_FOR * view.stretch:
         return None
+    if _needs_a_jump(map, view, in_doubt):
+        if not all(shard.state == "away" or view.lapsed(shard.rank, shard.life) for shard in map.shards):
+            return None
+        map = _with_a_jump(map, folders.values())
     if not in_doubt or not map.lineage.length:  # a new cluster has had nothing to forget
         return replace(map, review=Review(view.era.term, map.generation))
     access = map.access.all_revoked()
@@ -41,6 +48,31 @@ def reviewed(map: Map, view: View[ServingReport]) -> Map | None:
         access=access,
         put_back=all(folder.has_log for folder in folders.values()),
     )
+
+
+def _needs_a_jump(map: Map, view: View[ServingReport], in_doubt: bool) -> bool:
+    """Nodes that still run go on with their numbers, and the others' sites catch up with theirs."""
+    folders = {rank: heard.body.folder for rank, heard in view.reports.items()}
+    wary = {
+        rank: replace(its, kind="copy") if its.continuity.unproven else its for rank, its in folders.items()
+    }
+    return (
+        (in_doubt or map.restored or any(_may_have_forgotten(its, wary) for its in view.era.voters))
+        and any(its.continuity.jump for its in folders.values())
+        and not any(heard.body.shards for heard in view.reports.values())
+    )
+
+
+def _with_a_jump(map: Map, folders: Collection[FolderAtStart]) -> Map:
+    earlier = map.lineage.restores
+    times = [its.continuity.unused for its in folders] + [shard.reached for shard in map.shards]
+    jump = Restore(
+        max(times + [each.time for each in earlier]),
+        max(map.lineage.last_jump + 1, *(its.continuity.jump for its in folders)),
+        at_start=True,
+        unagreed=earlier[-1].unagreed if map.restored and earlier else (),
+    )
+    return replace(map, lineage=replace(map.lineage, restores=(*earlier, jump)))
 
 
 def _may_have_forgotten(voters: Collection[int], folders: Mapping[int, FolderAtStart]) -> bool:

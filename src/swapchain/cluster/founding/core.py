@@ -38,7 +38,10 @@ class Founder:
     def __init__(self, config: HostConfig, roll: Roll, doubts: Doubts) -> None:
         self.first = Map()  # which names the chosen council. That goes on from it, if it has decided nothing
         self.right_until = -inf  # by `now`, with the last map that `follow` has returned
-        self.folder = FolderAtStart(roll.own.inventory.kind, bool(roll.own.logged))  # for the host's report
+        found = roll.own.inventory
+        self.folder = FolderAtStart(
+            found.kind, bool(roll.own.logged), found.continuity
+        )  # for the host's report
         self._config, self._roll, self._doubts = config, roll, doubts
         self._led_at = self._led_after_s = -inf  # when it last had a right, by either clock
 

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from swapchain.cluster.map import FaultSet, Fired, FolderKind, Map, Shard
+from swapchain.cluster.map import Continuity, FaultSet, Fired, FolderKind, Map, Shard
 from swapchain.conversion.records import OldRecords
 from swapchain.formats.lineage import History, Lineage
 
@@ -18,6 +18,7 @@ class Inventory(Struct):
     old: OldRecords | None = None  # if no council has had the folder
     kind: FolderKind = "empty"
     mixed: bool = False  # a copy has been put back over files of a later history
+    continuity: Continuity = Continuity()
 
     def is_given_up_by(self, map: Map) -> bool:
         may_be_beyond = bool(self.confirmed or self.acted) and map.lineage.length > self.lineage.length

@@ -7,6 +7,7 @@ from shutil import rmtree
 
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.cluster.config import HostConfig
+from swapchain.cluster.continuity import Witness, is_unproven, next_jump
 from swapchain.cluster.copies.held import Held, adopt
 from swapchain.cluster.copies.messages import Stamp
 from swapchain.cluster.copies.sources import open_to_read, unless_damaged
@@ -14,7 +15,7 @@ from swapchain.cluster.founding.inventory import Inventory
 from swapchain.cluster.given_disks import may_be_given, other_disks
 from swapchain.cluster.host.put_back import is_mixed, is_put_back, logged_stamps
 from swapchain.cluster.host.revocations import may_lack_a_revocation
-from swapchain.cluster.map import FolderKind, Map
+from swapchain.cluster.map import Continuity, FolderKind, Map
 from swapchain.cluster.shard.faults.fault_log import read_live_faults
 from swapchain.conversion import has_old_files
 from swapchain.conversion.mirrors import split_mirrors
@@ -61,7 +62,23 @@ def take_inventory(home: RunFolder, config: HostConfig, known: Map, stored: Map)
         found.old = _convert(home, config)
     is_used = bool(stored.lineage.length or found.ends)
     found.kind = _kind(home.path, folders.values(), known, config.rank, is_used)
+    if is_used:
+        found.continuity = _continuity(home, folders, config, known, found)
     return found
+
+
+def _continuity(
+    home: RunFolder, folders: dict[int, RunFolder], config: HostConfig, known: Map, found: Inventory
+) -> Continuity:
+    run, last_jump = home.run_id(), found.lineage.last_jump
+    witness = Witness(run, last_jump, config.rank)
+    everywhere = dict.fromkeys(folders, tuple(range(len(config.scenario.nodes))))
+    own = {s.number: s.nodes for s in known.shards if s.rank == config.rank} if known.shards else everywhere
+    unproven = any(is_unproven(folders[n], [*nodes], witness) for n, nodes in own.items() if n in folders)
+    marks = [HighWaterMark(folder.path).time for folder in folders.values()]
+    used = [*found.confirmed.values(), *(time for ends in found.ends.values() for time in ends.values())]
+    jump = next_jump(run, last_jump, unproven or found.kind == "copy")
+    return Continuity(unproven, max(found.continuity.unused, *marks, max(used, default=-1) + 1), jump)
 
 
 def unused_folders(config: HostConfig) -> Callable[[int], str]:
@@ -99,6 +116,7 @@ def _add_what_others_must_know(found: Inventory, home: RunFolder, known: Map) ->
     for site, copy in Held(home.path).load().items():
         if copy.stamp.epoch and known.lineage.has(copy.stamp.tip):
             found.confirmed[site] = max(copy.writes[-1].before[1], found.confirmed.get(site, -1))
+            found.continuity = Continuity(unused=max(found.continuity.unused, copy.stamp.mark))
 
 
 def _stamps(folder: RunFolder, noted: Lineage | None) -> Iterator[Lineage]:

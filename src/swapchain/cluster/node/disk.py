@@ -9,6 +9,7 @@ from typing import Final, TypeVar, final
 from mypy_extensions import i64
 
 from swapchain.cluster._native import inode_at
+from swapchain.cluster.continuity import Witness
 from swapchain.cluster.writes.lookout import LOOK_EVERY, inode_of
 from swapchain.cluster.writes.slots import CHANGED, UNUSABLE, Slots
 from swapchain.cluster.writes.unmoved import UnmovedWrites, encode_write
@@ -43,7 +44,7 @@ class RealDisk(Disk):
 
     def __init__(
         self, path: Path, site: int, slots: Slots, hides_errors: bool = False, history: History | None = None,
-        was_in_use: bool = False,
+        was_in_use: bool = False, witness: Witness | None = None,
     ) -> None:  # fmt: skip
         # The fields that every write needs come first.
         self._slots: Final = slots
@@ -55,6 +56,7 @@ class RealDisk(Disk):
         self._checked_at: i64 = -_CHECK_EVERY
         self._unmoved: Final = UnmovedWrites()
         self._last_write: Final = MappedLastWrite(path)
+        self._witness: Final = witness
         self._hides_errors: Final = hides_errors
         self._noted = True
         self._stamps = history is not None and history.lineage.length > 0  # its next write
@@ -200,6 +202,8 @@ class RealDisk(Disk):
                 self._reading(self._check_files)
                 self._last_write.note((self.count, self._time))
         self._last_write.renew(self.count, self._time)
+        if self._witness is not None:
+            self._witness.note(self._site, self._time)
 
     def _files_are_in_place(self) -> bool:
         """It takes three system calls and nothing else. If it says False, the slower checks find out why."""

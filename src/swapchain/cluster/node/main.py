@@ -11,6 +11,7 @@ from typing import Final
 from swapchain.client_protocol.address import keep_published, listen
 from swapchain.cluster import counter_layout
 from swapchain.cluster.clock import _dispatch
+from swapchain.cluster.continuity import Witness
 from swapchain.cluster.control.child_messages import (
     ChildPipe,
     Dying,
@@ -148,7 +149,12 @@ def _disk(context: ShardContext, me: int) -> RealDisk:
     history = History(context.lineage, context.feed.map().history_of(me).starts)
     slots, hides_errors = context.slots, not context.config.options.stay_up
     was_in_use = context.follows_a_restart and not slots.inode(slots.of[me])  # and has not been opened since
-    return RealDisk(context.folder.disk(me), me, slots, hides_errors, history, was_in_use)
+    witness = (
+        None
+        if hides_errors
+        else Witness(context.home.run_id(), context.lineage.last_jump, context.config.rank)
+    )
+    return RealDisk(context.folder.disk(me), me, slots, hides_errors, history, was_in_use, witness)
 
 
 def _make_endpoint(
