@@ -8,6 +8,7 @@ from rigs.client.lab_programs import drive
 
 from swapchain.client import Accepted, Delivered, Ended, Opened, Refusal, aio
 from swapchain.client.inbox import Inbox
+from swapchain.client_protocol.messages import Ping, Pong
 
 PAIRS = 1500
 MEASURE = {"kind": "measure", "deadline_ms": 1e7}
@@ -219,3 +220,20 @@ def test_an_unread_history_with_a_silent_peer_holds_up_no_other_peer(make_lab, m
         return served.done() and served.result().peer == other
 
     assert play(lab, "beech", program)
+
+
+def test_a_client_pings_ever_more_seldom_while_its_site_waits_for_a_peer(make_lab):
+    lab = make_lab()
+    lab._kill(lab.network.names.index("fern"))
+    lab._kill(0)
+    lab._boot_all([0], lab.now + 1)
+    lab.wait(200)
+
+    async def program(site):
+        link = site._link
+        await link.until(lambda: link._to_come == {"fern"} or None)
+        link._progressed_at -= 5
+        await link.call(Ping(), Pong)
+        return link._pause_s(0.0)
+
+    assert play(lab, "aspen", program) >= 0.5

@@ -151,6 +151,19 @@ def test_a_forwarded_connection_outlasts_any_number_of_others_keys_if_it_pings(l
     assert bool(new.all("accepted")) == still_there != old.closed
 
 
+@pytest.mark.parametrize("is_named", [True, False])
+def test_and_thousands_between_two_pings_unless_one_is_its_own(lab, monkeypatch, is_named):
+    old, new = forwarded(lab, monkeypatch), lab.connect("aspen")
+    new.call("ask", peer=SUBMIT["peer"], key=SUBMIT["key"] if is_named else "another")
+    for key in range(5000):
+        ref = new.send("ask", peer="fern", key=str(key))
+        if key % 500 == 499:
+            lab.until(lambda ref=ref: new.answer(ref))
+    old.send("submit", **SUBMIT)
+    lab.wait(200)
+    assert old.closed == is_named != bool(new.all("accepted"))
+
+
 def test_a_forwarded_cancel_does_not_end_what_a_later_connection_has_submitted(lab, monkeypatch):
     old, new = forwarded(lab, monkeypatch), lab.connect("aspen")
     new.call("submit", **SUBMIT)

@@ -39,6 +39,31 @@ def test_the_hellos_of_tries_that_were_given_up_leave_the_live_connection_alone(
     assert live.closed
 
 
+def test_a_second_connection_that_stays_silent_takes_the_place_of_the_first(lab, monkeypatch):
+    monkeypatch.setattr("swapchain.gateway.teams.monotonic", lambda: wall)
+    wall, first = 0.0, member(lab, "red:x", client="same", connections=1)
+    first.call("ping")
+    second = member(lab, "red:x", client="same", connections=1)
+    lab.wait(50)
+    assert not first.closed
+    wall = 60.0
+    lab.until(lambda: first.closed, 100)
+    assert second.call("ping")["type"] == "pong"
+
+
+def test_a_crowd_that_calls_again_at_once_is_not_told_that_the_site_is_full(lab, few_clients):
+    for client in [lab.connect("aspen") for _ in range(few_clients)]:
+        client.send("qubit")
+        client.close()
+    again = [lab.connect("aspen", hello=False) for _ in range(few_clients)]
+    for client in again:
+        client.send("hello", token=client.address.token)
+    for _ in range(few_clients):
+        lab.gateways[0].receive()
+    lab.until(lambda: all(client.heard for client in again))
+    assert {*map(answer, again)} == {"welcome"}
+
+
 def test_a_teams_applications_share_one_limit_on_open_requests(lab, monkeypatch):
     monkeypatch.setattr("swapchain.gateway.requests.MOST_OPEN", 2)
     answers = [

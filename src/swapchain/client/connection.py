@@ -24,6 +24,7 @@ from swapchain.client.routes import Route
 from swapchain.client.turns import Turns
 from swapchain.client.waiters import Waiters, arrival_of
 from swapchain.client_protocol.messages import (
+    LONGEST_LINE,
     MOST_WAITING,
     Accepted,
     Answer,
@@ -214,6 +215,8 @@ class ReconnectingConnection:
         """Returns its ref."""
         ref = command.ref = next(self._refs)
         line = self._encode([command]) if isinstance(command, Send) else encode_lines((command,))
+        if len(line) > LONGEST_LINE:
+            raise Refusal("bad_command", f"a command may have {LONGEST_LINE} bytes")
         if b"null" in line:  # JSON has that for a number that is not finite, and it would ask for the default
             for name, value in asdict(command).items():
                 if isinstance(value, Real) and not isinstance(value, int) and not isfinite(value):
@@ -351,8 +354,7 @@ class ReconnectingConnection:
         elif isinstance(message, (Measured, Status)) and message.ref:  # the most common answers
             self._answer(message.ref, message)
         elif isinstance(message, Deferred):
-            self._inbox.defer(message)
-            self._waiters.wake_all()
+            self.history.on_deferred(message)
         else:
             self._take_answer(message)
 
@@ -380,7 +382,7 @@ class ReconnectingConnection:
         if pong and self._loop.time() >= self._patient_until:
             self._to_come.difference_update(pong.unused)
         if self._to_come != before:
-            self._waiters.wake_all()
+            self._waiters.wake_arrivals()
         if self._to_come != before or (pong and pong.behind):
             self._progressed_at = self._loop.time()
 

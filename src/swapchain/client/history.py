@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 
 from swapchain.client.inbox import Inbox
 from swapchain.client.waiters import Waiters, arrival_of
-from swapchain.client_protocol.messages import Accepted, History, Page
+from swapchain.client_protocol.messages import Accepted, Deferred, History, Page
 
 
 class HistoryReader:
@@ -38,16 +38,24 @@ class HistoryReader:
             self._asked.add(peer)
             self._enter(History(peer, int(gap.after), gap.until))
 
+    def on_deferred(self, deferred: Deferred) -> None:
+        self._inbox.defer(deferred)
+        self._waiters.wake_arrivals()
+        for request in deferred.spanning:
+            self._waiters.wake(request)
+
     def on_page(self, page: Page) -> None:
+        gap = self._inbox.gaps.get(page.peer)
         self._asked.discard(page.peer)
         self._inbox.add_page(page)
-        if page.peer in self._inbox.gaps:
-            keys = {arrival_of(each.key) for each in page.events if isinstance(each, Accepted)}
-            for request in keys.union(each.request for each in page.events):
-                self._waiters.wake(request)
-            self._loop.call_soon(self._go_on, page.peer)  # behind the calls that this has woken
-        else:
-            self._waiters.wake_all()
+        news = {each.request for each in page.events}
+        news.update(arrival_of(each.key) for each in page.events if isinstance(each, Accepted))
+        if gap and page.peer not in self._inbox.gaps:
+            news |= gap.spanning
+            self._waiters.wake_arrivals()
+        for each in news:
+            self._waiters.wake(each)
+        self._loop.call_soon(self._go_on, page.peer)  # behind the calls that this has woken
 
     def on_refused(self, peer: str) -> None:
         """The site has restarted, and waits for that peer."""

@@ -6,12 +6,13 @@ that request has verdicts in the gap too.
 """
 
 from collections import OrderedDict
-from collections.abc import Container, Iterable
+from collections.abc import Container
 from typing import Any, Final, cast
 
 from mypy_extensions import mypyc_attr
 
 from swapchain.client.cursor import Cursor
+from swapchain.client.incoming import Incoming
 from swapchain.client_protocol.messages import (
     Accepted,
     Deferred,
@@ -69,11 +70,6 @@ class _Untaken:
             self.filed.insert(self.first, self.filed.pop(place))
 
 
-def _age(request: Accepted) -> int:
-    """A request's identity begins with the time of its submission."""
-    return int(request.request)
-
-
 class Inbox:
     def __init__(self, cursors: dict[str, _AnyCursor], wants_history: bool = True) -> None:
         self.wants_history = wants_history
@@ -85,10 +81,7 @@ class Inbox:
         self._unsettled: dict[str, dict[str, None]] = {}  # by request: its opened pairs with no verdict
         self._events: OrderedDict[int, Event] = OrderedDict()  # by number, in the order that `take` gives
         self._by_request: dict[str, _Untaken] = {}
-        self._incoming: OrderedDict[int, Accepted] = OrderedDict()  # by number
-        self._by_key: dict[str, dict[int, Accepted]] = {}  # the same
-        self._in_order = True  # whether those are oldest first
-        self._newest = 0  # the highest identity that they have had since there were none
+        self._incoming = Incoming()
         self._count = 0  # of the numbers given out
         self._taken = 0  # the number of the event that was taken last
 
@@ -212,28 +205,16 @@ class Inbox:
         if its.first == len(its.filed):
             del self._by_request[request]
         self._taken = number
-        if number in self._incoming:
-            key = self._incoming.pop(number).key
-            del self._by_key[key][number]
-            if not self._by_key[key]:
-                del self._by_key[key]
+        if isinstance(event, Accepted) and event.incoming:
+            self._incoming.remove(event)
         if self._events.pop(number, None) is None:
             del self.gaps[event.peer].later[number]
         return event
 
     def take_incoming(self, peer: str | None, key: str | None) -> Accepted | None:
-        if key is not None:
-            oldest_first: Iterable[Accepted] = sorted(self._by_key.get(key, {}).values(), key=_age)
-        else:
-            if not self._in_order:
-                self._incoming = OrderedDict(sorted(self._incoming.items(), key=lambda item: _age(item[1])))
-                self._in_order = True
-            oldest_first = self._incoming.values()
-        for event in oldest_first:
-            if peer in (None, event.peer):
-                self.take_of(event.request)
-                return event
-        return None
+        if (found := self._incoming.oldest(peer, key)) is not None:
+            self.take_of(found.request)
+        return found
 
     def put_back(self, event: Event) -> None:
         """It was taken, but never reached the program. It is the next to be taken."""
@@ -259,9 +240,5 @@ class Inbox:
         else:
             its.filed.append(filed)
         if isinstance(event, Accepted) and event.incoming:
-            if int(request) < self._newest and self._incoming:
-                self._in_order = False
-            else:
-                self._newest = int(request)
-            self._incoming[number] = self._by_key.setdefault(event.key, {})[number] = event
+            self._incoming.add(event)
         return number

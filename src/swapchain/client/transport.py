@@ -22,8 +22,8 @@ class _Transport:
             return
         try:
             is_sent = self._stream.write(data)
-        except OSError as error:
-            return self._end(error)
+        except OSError:  # the reader finds the end, behind whatever the site has said last
+            is_sent = True
         if is_sent and self._awaits_room:
             self._loop.remove_writer(self._descriptor)
         elif not (is_sent or self._awaits_room):

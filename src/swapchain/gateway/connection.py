@@ -18,12 +18,17 @@ _LEAST_READ: Final = 64  # bytes that a read counts for, so that a trickle too s
 _PER_LINE: Final = 32  # bytes that a waiting command counts for, besides its own
 _MOST_RESTING: Final = 64  # commands that wait, up to which more are read
 _END_FOLLOWS_S: Final = 0.5  # wall seconds, within which a forwarded connection's end follows its last line
-MOST_OVERTAKEN: Final = 4096  # requests; past that, all count as overtaken
+MOST_OVERTAKEN: Final = 1 << 16  # requests; past that, all count as overtaken
+_PER_DIGEST: Final = 4096  # of those, which then take four bytes each
 
 RequestName = tuple[str, str, bool, str]  # the application, the peer, `incoming` and the key
 
 encode: Final = msgspec.json.Encoder().encode
 _numbers: Final = count()
+
+
+def _digest(request: RequestName) -> bytes:
+    return (hash(request) & 0xFFFF_FFFF).to_bytes(4, "big")
 
 
 class Wire:
@@ -134,6 +139,7 @@ class Connection:
         self.lines_heard = 0  # as its last `Wait` said
         self._agenda = agenda
         self._overtaken: dict[RequestName | None, int] = {}  # with `lines_sent` then. None stands for all
+        self._digests: list[tuple[int, bytes]] = []  # of earlier ones, with `lines_sent` at the last of them
         self._longest_hello = longest_hello
         self._partial = b""
         self._unread = 0  # what the `lines` count for
@@ -221,12 +227,25 @@ class Connection:
     def overtake(self, request: RequestName) -> None:
         """Another connection has had a command about this request, perhaps from a client that has left this one."""
         if self.app in ("", request[0]):
-            self._overtaken[request if len(self._overtaken) < MOST_OVERTAKEN - 1 else None] = self.lines_sent
+            has_room = len(self._overtaken) + _PER_DIGEST * len(self._digests) < MOST_OVERTAKEN - 1
+            if has_room and len(self._overtaken) >= _PER_DIGEST:
+                self._digests.append(
+                    (self.lines_sent, b"".join([_digest(each) for each in self._overtaken if each]))
+                )
+                self._overtaken = {None: self._overtaken[None]} if None in self._overtaken else {}
+            self._overtaken[request if has_room else None] = self.lines_sent
 
     def has_heard(self, lines: int) -> None:
         """Its later commands were sent after all that overtook it before the last of those lines."""
         if self._overtaken:
             self._overtaken = {name: sent for name, sent in self._overtaken.items() if sent >= lines}
+            self._digests = [each for each in self._digests if each[0] >= lines]
+
+    def _is_overtaken(self, request: RequestName) -> bool:
+        """Now and then it is wrongly true, which only makes a client call again."""
+        if request in self._overtaken or None in self._overtaken:
+            return True
+        return any(_digest(request) in digests for _, digests in self._digests)
 
     def speaker(self) -> "tuple[str, str] | Connection":
         """It is equal for all connections of one client."""
@@ -238,7 +257,7 @@ class Connection:
         A connection's end comes behind its commands, so it is known to be open only if all that was sent has been read.
         A client that is still there reconnects.
         """
-        overtaken = len(self._overtaken) > 0 and (request in self._overtaken or None in self._overtaken)
+        overtaken = len(self._overtaken) > 0 and self._is_overtaken(request)
         if overtaken and (self.forwarded or not self._seems_open()):
             self.flush()
             self.close()

@@ -19,7 +19,7 @@ from swapchain.gateway.lines import parse
 from swapchain.gateway.lockstep import Lockstep
 from swapchain.gateway.request_index import Topic
 from swapchain.gateway.subscription import Subscription
-from swapchain.gateway.teams import make_room
+from swapchain.gateway.teams import Replacements, make_room
 from swapchain.protocol.nodes.endpoint import Endpoint
 
 _AWAITED: Final = 16  # connections whose hello even a full site waits for, so that its refusal has the proof
@@ -29,7 +29,7 @@ _ADMITTED: Final = 16  # new connections in one turn
 class Reception:
     def __init__(
         self, port: Port, agenda: Agenda, endpoint: Endpoint, run: str, publisher: EventPublisher, ledgers: Ledgers,
-        lockstep: Lockstep,
+        lockstep: Lockstep, replacements: Replacements,
     ) -> None:  # fmt: skip
         self.strangers: list[Connection] = []  # these have yet to say hello. The oldest comes first
         self.subscriptions: dict[Connection, Subscription] = {}  # the others
@@ -37,6 +37,7 @@ class Reception:
         self._cancelled: set[RequestName] = set()  # since there was last no call waiting to be taken
         self._port, self._agenda, self._endpoint, self._run = port, agenda, endpoint, run
         self._publisher, self._ledgers, self._lockstep = publisher, ledgers, lockstep
+        self._replacements = replacements
         self._longest_hello = messages.LONGEST_LINE + messages.room_for_cursors(ledgers.peers)
 
     def attached(self, app: str) -> list[Connection]:
@@ -63,10 +64,21 @@ class Reception:
             strangers = self.strangers = [each for each in self.strangers if not each.closed] + [connection]
             most = min(messages.MOST_CLIENTS, self._port.most)
             if len(strangers) > _AWAITED and len(strangers) + len(self.subscriptions) > most:
-                # Those that have not shown the token make room, oldest first, so silence cannot lock others out.
-                (oldest := strangers[0]).receive()
-                self._turn_away(oldest, oldest.lines[0] if oldest.lines else b"", _too_many_clients(most))
+                self._make_room(most)
         return newcomers
+
+    def _make_room(self, most: int) -> None:
+        """The oldest stranger that has not shown the token goes, so silence cannot lock others out.
+
+        One that has may be a team's, or take the place of a connection that has closed. Its hello decides.
+        """
+        for stranger in self.strangers[:-_AWAITED]:
+            if not stranger.lines:
+                stranger.receive()
+            if not (stranger.lines and self._has_token(stranger.lines[0])):
+                return self._turn_away(
+                    stranger, stranger.lines[0] if stranger.lines else b"", _too_many_clients(most)
+                )
 
     def greet_or_turn_away(self, connection: Connection, line: bytes) -> None:
         try:
@@ -107,13 +119,15 @@ class Reception:
             raise Refusal("bad_version", f"this site speaks version {messages.VERSION}")
         if hello.limits:
             connection.replaces = make_room(hello, hello.limits, self.subscriptions)
+            if connection.replaces:
+                self._replacements.add(connection)
         # Those that have closed are still among the subscriptions, until the next `carry_out`.
         left = [each for each in self._agenda.closed if each in self.subscriptions]
-        if (
-            not hello.limits
-            and self._own_clients - sum(not each.limits for each in left) >= messages.MOST_CLIENTS
-        ):
-            raise _too_many_clients(messages.MOST_CLIENTS)
+        if not hello.limits and self._own_clients >= messages.MOST_CLIENTS:
+            # So are those that have left commands behind, until their turn.
+            leaving = [each for each in self._agenda.busy if each.app and each.wire.has_hung_up()]
+            if self._own_clients - sum(not each.limits for each in left + leaving) >= messages.MOST_CLIENTS:
+                raise _too_many_clients(messages.MOST_CLIENTS)
         if len(self.subscriptions) - len(left) >= self._port.most:
             raise _too_many_clients(self._port.most)
         for peer in hello.after:

@@ -51,6 +51,7 @@ class RequestHandler:
         # By peer and ledger key. A key is here from its submission until its answer, even if no one waits.
         # Cancels wait under their request's identity, and commands about the peer's keys under `_theirs`.
         self._waiting: dict[tuple[int, str], list[tuple[Subscription, Call]]] = {}
+        self._waits_of: dict[Subscription, set[tuple[int, str]]] = {}  # the same the other way round
         self._unanswered: dict[tuple[int, str], int] = {}  # the identities of those requests
         self._owners: dict[int, str] = {}  # of the unfinished requests that were submitted here
         self._open: dict[str, int] = {}  # how many of those each owner has
@@ -84,7 +85,7 @@ class RequestHandler:
             return
         elif not incoming and (peer, key) in self._waiting:
             # Its first command always waits. A refusal could be its last word on a request that is then accepted.
-            first = all(other is not subscription for other, _ in self._waiting[peer, key])
+            first = (peer, key) not in self._waits_of.get(subscription, ())
             self._wait(peer, key, subscription, call, limited=not first)
             if isinstance(command, Cancel):
                 self._endpoint.cancel_waiting(now, peer, self._unanswered[peer, key])
@@ -131,8 +132,8 @@ class RequestHandler:
                 subscription.release(call)
 
     def on_cancelled(self, peer: int, request: int) -> None:
-        if self._waiting and (waiting := self._waiting.pop((peer, str(request)), None)):
-            self._release(waiting)
+        if self._waiting:
+            self._release(self._take_waiting(peer, str(request)))
 
     def on_ended(self, peer: int, request: int) -> None:
         self.on_cancelled(peer, request)
@@ -146,8 +147,8 @@ class RequestHandler:
         self._open[owner] = self._open.get(owner, 0) + 1
 
     def forget(self, subscription: Subscription) -> None:
-        for waiting in self._waiting.values() if subscription.waiting else ():
-            waiting[:] = [entry for entry in waiting if entry[0] is not subscription]
+        for name in self._waits_of.pop(subscription, ()):
+            self._waiting[name] = [entry for entry in self._waiting[name] if entry[0] is not subscription]
 
     def _hold(self, subscription: Subscription, call: Call) -> None:
         """Until the ledger is known. A submit's key may have been accepted, so it cannot be refused meanwhile."""
@@ -228,6 +229,9 @@ class RequestHandler:
     ) -> None:
         self._count_waiting(subscription, limited)
         self._waiting.setdefault((peer, key), []).append((subscription, call))
+        if (its := self._waits_of.get(subscription)) is None:
+            its = self._waits_of[subscription] = set()
+        its.add((peer, key))
 
     def _count_waiting(self, subscription: Subscription, limited: bool = True) -> None:
         if limited and subscription.waiting >= MOST_WAITING:
@@ -237,7 +241,10 @@ class RequestHandler:
 
     def _take_waiting(self, peer: int, key: str) -> list[tuple[Subscription, Call]]:
         self._unanswered.pop((peer, key), None)
-        return self._waiting.pop((peer, key), [])
+        waiting = self._waiting.pop((peer, key), [])
+        for subscription, _ in waiting:
+            self._waits_of[subscription].discard((peer, key))
+        return waiting
 
     @staticmethod
     def _release(waiting: list[tuple[Subscription, Call]]) -> None:

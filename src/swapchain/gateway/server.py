@@ -40,6 +40,7 @@ from swapchain.gateway.requests import RequestHandler
 from swapchain.gateway.shares import Shares
 from swapchain.gateway.slow_plans import SlowPlans
 from swapchain.gateway.subscription import Subscription
+from swapchain.gateway.teams import Replacements
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.runtime.node_runtime import NodeRuntime
 from swapchain.runtime.trace_files import MappedTrace
@@ -85,7 +86,10 @@ class Gateway:
             endpoint, runtime, ledgers, self._mail, qubit_server or NoServer(), self.shares
         )
         self._lockstep = Lockstep(endpoint.identities, self.agenda)
-        self._reception = Reception(port, self.agenda, endpoint, run, publisher, ledgers, self._lockstep)
+        self._replacements = Replacements(runtime)
+        self._reception = Reception(
+            port, self.agenda, endpoint, run, publisher, ledgers, self._lockstep, self._replacements
+        )
         self.subscriptions = self._reception.subscriptions  # of the connections that have said hello
         self._commands = Commands(
             self.agenda, site.tally, self._reception, ledgers, self._lockstep, self._handler, self._mail,
@@ -110,8 +114,10 @@ class Gateway:
 
     def receive(self) -> None:
         """Reads what has come. Hellos, pings and pages of history take no simulated time, and are answered at once."""
-        for connection in self._reception.poll():
+        readable = self._reception.poll()
+        for connection in readable:  # first, so that those that have closed make room for the new ones
             connection.on_input()
+        for connection in readable:
             if connection.lines:
                 if connection.app:
                     self._answer_if_timeless(connection)
@@ -135,6 +141,7 @@ class Gateway:
         if not is_stalled:
             self._mail.review(now)
             self._lockstep.review(now)
+            self._replacements.review(now)
 
     def serve_uses(self, now: int, app: str) -> None:
         """Carry out this application's uses that have been read, ahead of the commands before them."""
