@@ -97,6 +97,25 @@ def test_a_trace_is_copied_once_and_a_damaged_copy_is_not_used(tmp_path):
     assert not Copies(there.path).held
 
 
+def test_a_quiet_nodes_records_keep_no_copy_of_the_traces_that_were_dropped(tmp_path, monkeypatch):
+    folder, there = (RunFolder.create(tmp_path / name, load_scenario("demo"), "run") for name in "ab")
+    own, step, quiet = Copies(folder.path), 1 << 19, os.urandom(10 * r.SIZE)
+    packer, busy = Packer(folder, own.path), os.urandom(10 * step)
+    folder.trace(0).write_bytes(busy)
+    folder.trace(1).write_bytes(quiet)
+    monkeypatch.setattr("swapchain.cluster.recovery.audit_share.let_go", lambda _, rounds: {0: rounds * step})
+    for time in range(1, 11):
+        files = {0: NodeFiles(time * step), 1: NodeFiles(time * r.SIZE)}
+        (checkpoints := Checkpoints(folder)).begin(time)
+        checkpoints.write_manifest(time, 0, Manifest("", files, {}))
+        packer.let_go(time - 1)
+        own.add(parcel := packer.pack(Saved(1, time, (0,)), 0))
+        own.keep_only(parcel.saved.__eq__)
+    assert sum(file.stat().st_size for file in own.path.iterdir()) < 2 * step
+    Packer(there, own.path).unpack(2, [parcel], frozenset([0, 1]), set(), lambda _, its: own.read(its))
+    assert (there.trace(0).read_bytes()[-step:], there.trace(1).read_bytes()) == (busy[-step:], quiet)
+
+
 def copier_after_a_hundred_steps(path, manifest):
     folder = RunFolder.create(path / "here", load_scenario("demo"), "run")
     (checkpoints := Checkpoints(folder)).begin(5000)

@@ -14,6 +14,7 @@ from swapchain.files.presence import matching
 _BLOCK: Final = 512  # bytes, in which Linux counts the room that a file takes
 _COUNT_EVERY: Final = 2.0  # wall seconds
 _NOTABLE: Final = 0.03  # a change in the free room, after which the files are counted at once
+_LEAST_SHARE: Final = 0.1  # of the free room. To wait for a smaller backlog would leave no time to run
 _TRACES: Final = ("traces/*.trace", "copies/*-traces-*")
 _RENEWED: Final = ("checkpoints/*/*", "audit/*/*-waiting/*/*", "copies/*-checkpoints-*", "copies/*-audit-*")
 _LASTING: Final = ("disks/*.db", "results/*", "copies/*-writes-*", "copies/*-results-*")
@@ -39,7 +40,9 @@ class Room:
     def __init__(self, folder: Path, most_backlog: float, machines: int = 1) -> None:
         self._folder, self._most_backlog, self._machines = folder, most_backlog, machines
         self._stays = 0  # bytes of traces that the audit has failed to free
-        self._backlog, self._room = 0, 0  # the second is what was free when the first was last 0
+        self._backlog = 0
+        self._room = 0  # for the backlog and the renewed files, when the backlog last shrank
+        self._most_renewed = 0  # bytes of the files that each checkpoint or round replaces
         self._is_short, self._next_count, self._counted_free = False, 0.0, 0
 
     def is_short(self) -> bool:
@@ -53,10 +56,12 @@ class Room:
     def _count(self, free: int) -> None:
         self._stays = min(self._stays, held := _taken(self._folder, _TRACES))
         has_shrunk, self._backlog = held - self._stays < self._backlog, held - self._stays
-        self._room = max(free + self._backlog, 0 if has_shrunk else self._room)
-        of_all = min(self._room - free, self._machines * self._backlog)
+        self._most_renewed = max(self._most_renewed, renewed := _taken(self._folder, _RENEWED))
+        self._room = max(free + renewed + self._backlog, 0 if has_shrunk else self._room)
+        of_all = min(self._room - free - renewed, self._machines * self._backlog)
+        is_worth_a_wait = of_all >= max(LEAST_BYTES, _LEAST_SHARE * free)
         self._is_short = self._backlog > self._most_backlog or (
-            of_all >= LEAST_BYTES and free < 2 * of_all + _taken(self._folder, _RENEWED)
+            is_worth_a_wait and free + renewed < 2 * of_all + self._most_renewed
         )
 
     def give_up(self) -> None:

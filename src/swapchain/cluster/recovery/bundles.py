@@ -1,10 +1,12 @@
 """Compresses parts of files into *bundles*, which are what hosts store and copy, and expands them again.
 
-A bundle has one checkpoint's new parts of one kind of file. They become needless together, so it is deleted whole.
+A bundle has one checkpoint's new parts of one kind of file. Most become needless together, and it is deleted whole
+once the rest have been `carried_over`.
 """
 
 import os
 import re
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -39,11 +41,40 @@ def bundle(folder: Path, parts: list[Part], copies: Path, prefix: str) -> Files:
     copies.mkdir(exist_ok=True)
     with ExitStack() as stack, ThreadPoolExecutor(_THREADS) as pool:
         for (part, start), data in zip(pieces, pool.map(partial(_compress, folder), pieces), strict=True):
-            name = prefix + re.sub("[^a-z]+", "-", f"-{part.name}")
+            name = _bundle_for(part.name, prefix)
             out = bundles[name] = bundles.get(name) or stack.enter_context((copies / name).open("wb"))
             files[part.name].append(Block(name, out.tell(), len(data), start, min(start + _BLOCK, part.end)))
             out.write(data)
     return files
+
+
+def carried_over(files: Files, copies: Path, prefix: str) -> Files:
+    """Moves the blocks out of bundles that are mostly needless, into new ones whose names start with the prefix.
+
+    Otherwise the last few records of one quiet node would keep a checkpoint's traces of all nodes for ever.
+    """
+    needed = Counter[str]()
+    for block in chain.from_iterable(files.values()):
+        needed[block.bundle] += block.size
+    sparse = {name for name, size in needed.items() if 2 * size < (copies / name).stat().st_size}
+    bundles: dict[str, BinaryIO] = {}
+
+    def move(file: str, block: Block) -> Block:
+        name = _bundle_for(file, prefix)
+        out = bundles[name] = bundles.get(name) or stack.enter_context((copies / name).open("wb"))
+        offset = out.tell()
+        out.write(read(copies / block.bundle, block.offset, block.size))
+        return Block(name, offset, block.size, block.start, block.end)
+
+    with ExitStack() as stack:
+        return {
+            file: [move(file, block) if block.bundle in sparse else block for block in blocks]
+            for file, blocks in files.items()
+        }
+
+
+def _bundle_for(file: str, prefix: str) -> str:
+    return prefix + re.sub("[^a-z]+", "-", f"-{file}")
 
 
 def expand(folder: Path, files: Files, data: Iterator[bytes]) -> None:

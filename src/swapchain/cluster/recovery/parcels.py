@@ -17,7 +17,7 @@ from msgspec import DecodeError, json, msgpack
 from swapchain.checkpoints.folder import Checkpoints, Manifest, NodeFiles, node_file
 from swapchain.cluster.map import Saved
 from swapchain.cluster.recovery import audit_share
-from swapchain.cluster.recovery.bundles import Part, bundle, expand
+from swapchain.cluster.recovery.bundles import Part, bundle, carried_over, expand
 from swapchain.cluster.recovery.messages import Block, Extent, Files, Parcel
 from swapchain.files.durable import sync
 from swapchain.files.presence import exists, is_dir, is_file, matching
@@ -96,6 +96,7 @@ class Packer:
         parcel.audit = [*map(add, audit_share.files(folder, parcel.rounds)), *[*audited][1:]]
         for name, blocks in bundle(folder.path, parts, self._copies, parcel.name()).items():
             parcel.files[name] = parcel.files.get(name, []) + blocks
+        parcel.files = carried_over(parcel.files, self._copies, f"{parcel.name()}-kept")
         for name in {block.bundle for blocks in parcel.files.values() for block in blocks}:
             parcel.bundles[name] = (self._copies / name).stat().st_size
         if whole - self._whole_traces(manifest):
