@@ -33,9 +33,14 @@ class LinkTimeline:
         )
         self.changes_delay = len({(each.delay_ab_ms, each.delay_ba_ms) for each in self.links}) > 1
         self.changes_only_chance = len(fidelities) == 1 and not self.changes_delay
+        # Each message and each try asks for one of these.
+        ab, ba = micros(self.best.delay_ab_ms), micros(self.best.delay_ba_ms)
+        self._extra_delays = [
+            (micros(each.delay_ab_ms) - ab, micros(each.delay_ba_ms) - ba) for each in self.links
+        ]
 
     def row(self, time: int) -> int:
-        return max(bisect_right(self.times, time) - 1, 0)
+        return bisect_right(self.times, time, 1) - 1
 
     def rows(self, since: int, until: int) -> range:
         """Those that hold at any time from the one to the other, both included."""
@@ -43,7 +48,9 @@ class LinkTimeline:
 
     def during(self, since: int, until: int) -> Link:
         """With its longest delays, its highest chance, and the lowest fidelity of any pair that it makes."""
-        links = [self.links[row] for row in self.rows(since, until)]
+        links = self.links[self.row(since) : self.row(until) + 1]
+        if len(links) == 1 and links[0].success:
+            return links[0]
         return replace(
             self.best,
             success=max(each.success for each in links),
@@ -54,10 +61,7 @@ class LinkTimeline:
 
     def extra_delay(self, sender: int, sent: int) -> int:
         """Of a message, beyond that of `best`. It goes by the sender's clock, which is all that the receiver knows."""
-        link = self.links[self.row(sent)]
-        if sender == link.a:
-            return micros(link.delay_ab_ms) - micros(self.best.delay_ab_ms)
-        return micros(link.delay_ba_ms) - micros(self.best.delay_ba_ms)
+        return self._extra_delays[bisect_right(self.times, sent, 1) - 1][sender != self.best.a]
 
 
 def at_its_best(link: Link) -> Link:

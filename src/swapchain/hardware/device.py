@@ -33,6 +33,7 @@ _READOUT: Final = 22
 _STEP: Final = 23
 
 _LONGEST_GAP: Final = float(1 << 44)
+_ALWAYS: Final = 1 << 61
 _BELOW_ONE: Final = 0.999999999  # by more than any error of rounding
 _BLANK: Final = -1  # as a fade time
 
@@ -87,10 +88,16 @@ class LinkChanges:
         self._me: Final = me
         self._skew: Final = skew
         self._clock_error: Final[i64] = micros(hardware.clock_error_ms)
+        self._holds_until: i64 = -_ALWAYS  # what was last applied
 
     def apply(self, quantum_link: QuantumLink, now: i64) -> None:
         """The fidelity is the lowest of any time that the clock may show, so the auditor need not know the clock."""
-        timeline = self.timeline
+        if now < self._holds_until:
+            return
+        timeline, self._holds_until = self.timeline, _ALWAYS
+        for shift in (self._skew, -self._clock_error, self._clock_error):
+            if (row := timeline.row(now + shift) + 1) < len(timeline.times):
+                self._holds_until = min(self._holds_until, i64(timeline.times[row]) - shift)
         quantum_link.success = threshold(timeline.links[timeline.row(now + self._skew)].success)
         if self._me < quantum_link.neighbour and not timeline.changes_only_chance:
             state = link_pair(
