@@ -163,7 +163,7 @@ class Choice:
         time = self._time(gap, memory_time, wait, self._of_circuit(demand))
         of_chains = werner_of(mean_fidelity(network, plan, _CHAINS))
         time *= worth(network, plan.table.nodes, plan.noise, of_chains)
-        time /= worth(network, route.nodes, route.timing.noise, werner_of(route.fidelity))
+        time /= route.worth()
         return self._margin * time
 
     def _of_circuit(self, demand: _Demand) -> _Demand:

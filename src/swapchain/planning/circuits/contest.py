@@ -35,6 +35,8 @@ _TIE: Final = (
 _SPREADS: Final = 1.5  # standard errors, by which a count of pairs may be off either way
 _PRIOR: Final = 4.0  # the formula counts as so many rehearsed pairs
 _PATIENCES: Final = (inf, 2.0, 1.4, 1.0, 0.7, 0.5, 0.25, 0.125)
+# For key the usual wait is short of what the fidelity allows, so no cut-off at all is far beyond those above.
+_PATIENCES_FOR_KEY: Final = (8.0, 5.6, 4.0, 2.8)
 _WIDEST: Final = 32  # tries of a link at once. A wider circuit is rehearsed in proportion
 
 
@@ -148,7 +150,7 @@ class Contest:
             size.tuned(Tuning(patience, True))
             for size in trees[:2]
             if self._cutoff_matters(size)
-            for patience in _PATIENCES
+            for patience in (*_PATIENCES, *(_PATIENCES_FOR_KEY if size.timing.network.for_key else ()))
         ]
         self._ranked = self._race([self.winner().size, *sizes])
 

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from math import fsum, inf, log2
 from typing import Final
 
-from swapchain.noise import fidelity_of
+from swapchain.noise import fidelity_of, werner_of
 from swapchain.planning.circuits import nesting
 from swapchain.planning.circuits.contest import Contest, events_for_a_race
 from swapchain.planning.circuits.memories import all_memories, share_memories
@@ -28,6 +28,7 @@ from swapchain.planning.network import Network, Path
 from swapchain.planning.prices import Prices
 from swapchain.planning.timetables.timing import Requirements
 from swapchain.planning.tries import Hop, circuit_hops
+from swapchain.planning.worth import worth
 
 MOST_PAIRS: Final = 1 << 16  # any larger demand gets the same circuit
 # Of its fullest node. Above 1 that node has no more to give, but more memories at the others spare it waits.
@@ -113,6 +114,10 @@ class CircuitRoute:
 
     def cost_per_utility(self) -> float:
         return self.usual.cost_per_utility if self.works else inf
+
+    def worth(self) -> float:
+        """Of one of its pairs."""
+        return worth(self.timing.network, self.nodes, self.timing.noise, werner_of(self.fidelity))
 
     def cost_at(self, prices: Prices) -> float:
         """What the least circuit books for one pair, at these prices and for the utility that the pair gives."""

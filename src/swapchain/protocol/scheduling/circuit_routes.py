@@ -101,6 +101,7 @@ class CircuitRouteSet(RouteSet):
         self._missing = 0.0  # pairs that circuits should have made since the last one came
         self._missing_time = 0
         self._last_pairs = 1.0  # that the last circuit was good for
+        self._wanted: i64 = 0  # pairs at once, when that was booked
         self._look_after = _FIRST_REPLAN
         self._in_demand = False  # pairs are still wanted beyond those of the last circuit
 
@@ -138,7 +139,7 @@ class CircuitRouteSet(RouteSet):
 
     def length_for(self, wanted: i64) -> i64:
         """The pairs to size a circuit for. It must not keep the other routes of a rule waiting for long."""
-        pairs = wanted * self.pace.boldness
+        pairs, self._wanted = wanted * self.pace.boldness, wanted
         return min(pairs, max(wanted, _TURN)) if self._by_own_rule and len(self._circuits) > 1 else pairs
 
     def on_ran(self, now: i64, route: Route, plan: CircuitPlan) -> None:
@@ -182,9 +183,13 @@ class CircuitRouteSet(RouteSet):
             self._most_chains = self._count_chains()
         return self._most_chains
 
+    def _settling(self) -> i64:
+        """From a pair's lease until its client can have the verdict."""
+        network = self._context.network
+        return 3 * self._known[0].takes + 2 * (network.commit_gap + network.disk)
+
     def _count_chains(self) -> i64:
-        network, routes = self._context.network, self._known
-        settling = 3 * routes[0].takes + 2 * (network.commit_gap + network.disk)
+        network, routes, settling = self._context.network, self._known, self._settling()
         rate = sum(
             [
                 1 / route.least_gap
@@ -228,13 +233,15 @@ class CircuitRouteSet(RouteSet):
             else:
                 self._add_cheapest(self._prices, avoid)
             pace.held_up, pace.filled, self._look_after = 0, 0, 2 * self._look_after
+        for_key = self._context.network.for_key
         idle, self._burden = Prices(self._context.network.is_endpoint), inf
         for route in self._circuits:
             cost = route.circuits.cost_at(self._prices)
             surcharge = cost - route.circuits.cost_at(idle)
             self._burden = min(self._burden, surcharge * fsum(route.circuits.timing.used))
             route.price = (_PRICE if pace.books() else PRICE) * cost / pace.room
-            route.price += _SLOWNESS * self._last_pairs * route.least_gap
+            worth = route.circuits.worth() / self._known[0].circuits.worth() if for_key else 1.0
+            route.price += _SLOWNESS * self._last_pairs * route.least_gap / worth
 
     def _slowed_offer(self) -> PlanSet:
         return self._planner.detour(self._context.me, self.peer, self.need, frozenset(), True, self.searches)
@@ -253,13 +260,25 @@ class CircuitRouteSet(RouteSet):
         costs = [route.circuits.cost_at(prices) for route in known]
         best = known[costs.index(min(costs))].circuits
         found = self._planner.cheaper_circuit(best, [route.nodes for route in known], prices, avoid)
-        if found is not None:
+        if found is not None and self._adds_worth(found):
             added = costs[self._offered :]
             if len(added) >= EXTRA_ROUTES:
                 del known[self._offered + added.index(max(added))]
             known.append(CircuitRouteState(self._context, found))
             self._checked, self._most_chains = None, 0
             self._usable(avoid)
+
+    def _adds_worth(self, new: CircuitRoute) -> bool:
+        """Any pair ends a request. So pairs with less key pay only if the clients want enough for all the routes."""
+        if not self._context.network.for_key:
+            return True
+        routes = [route.circuits for route in self._known] + [new]
+        rates = [route.plan(MOST_PAIRS).rate for route in routes]
+        keys = [rates[at] * route.worth() for at, route in enumerate(routes)]
+        wanted = float(self._wanted) / float(max(self._settling(), 1))
+        return fsum(keys) * min(wanted / fsum(rates), 1.0) >= fsum(keys[:-1]) * min(
+            wanted / fsum(rates[:-1]), 1.0
+        )
 
     def _usable(self, avoid: Avoid) -> list[CircuitRouteState]:
         """The known routes that are intact or, if none is, routes round the damage."""
