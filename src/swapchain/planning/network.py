@@ -1,6 +1,7 @@
 """What every node knows in advance: the map, and the bounds on the hardware. Times are microseconds."""
 
 from copy import copy
+from heapq import heappop, heappush
 from math import comb, lcm, log, prod
 from statistics import median_low
 from typing import Final
@@ -21,6 +22,9 @@ ExtraDelays = tuple[
 _UTILITY_EXPONENT: Final = 2
 _KEY_EXPONENT: Final = 8  # the secret key of a pair with a fidelity near 0.95 goes by about this power
 _LEAST_MARGIN: Final = 4  # so that a quarter of it is still some time
+_SLOTS_A_TRY: Final = 4  # at least, on the quickest route
+SLOTS_A_PAIR: Final = 512  # for a link whose tries seldom work
+_FINER: Final = 256  # times, that slots may be than most links need. A calendar walks through each one
 WRITE_GAP: Final = 3  # an endpoint groups its writes, and starts one at most once in so many writes' time
 
 
@@ -74,6 +78,10 @@ class DirectedLink:
     def on_tick(self, time: int) -> int:
         """The first time from this one on at which a try may start."""
         return time + -time % self.tick if self.tick else time
+
+    def coarsest_slot(self) -> float:
+        """That costs it little: a part of the time for a try, and a far smaller part of that for a pair."""
+        return float(self.emitter_time()) / min(float(_SLOTS_A_TRY), SLOTS_A_PAIR * max(self.success, 1e-12))
 
     def emitter_time(self) -> int:
         """For how long a try keeps an emitter at each side: until both can know of it, and could try again."""
@@ -148,7 +156,12 @@ class Network:
         self.slot = self.on_tick(max(typical // 8, self.base_timeout // 256))
         if scenario.protocol.scheduler != "calendar":  # a circuit lasts for many of its links' pairs
             chance = median_low([link.success for link in links if link.success > 0] or [1.0])
-            self.slot = max(self.slot, self.on_tick(int(min(step / chance, 1e12)) // 512))
+            self.slot = max(self.slot, self.on_tick(int(min(step / chance, 1e12)) // SLOTS_A_PAIR))
+        # Medians can be those of links that a route does not use, so the quickest route limits both.
+        finest = max(max(typical, self.base_timeout // 32) // 8 // _FINER, _LEAST_MARGIN)
+        suits = max(int(self._quickest_route(max(self.slot, self.margin))), finest)
+        self.slot = min(self.slot, self.on_tick(suits))
+        self.margin = min(self.margin, max(_SLOTS_A_TRY * suits, self.attempt))
         # How far a window may run past its hold. A lost message keeps a half until then, and memories may last seconds.
         self.longest_tail = max(100_000, self.base_timeout)
         self.commit_gap = WRITE_GAP * self.disk
@@ -162,6 +175,21 @@ class Network:
         # The pairs, time and Werner values of circuits' rehearsals, which detours would otherwise repeat.
         self.rehearsals: dict[tuple[bytes, int, int], tuple[int, int, float]] = {}
         self.crowds: dict[tuple[object, ...], tuple[float, float]] = {}  # what switches' rehearsals gave
+
+    def _quickest_route(self, most: int) -> float:
+        """The least sum of `coarsest_slot` over a route between any two sites, or else `most`."""
+        least, reached = float(most), dict[int, tuple[float, int]]()
+        frontier = [(0.0, site, site) for site in self.endpoints]
+        while frontier and frontier[0][0] < least:
+            length, node, site = heappop(frontier)
+            if node not in reached:
+                reached[node] = length, site
+                for span in self.spans[node].values():
+                    if span.success > 0:
+                        heappush(frontier, (length + span.coarsest_slot(), span.far, site))
+            elif reached[node][1] != site:
+                least = min(least, length + reached[node][0])
+        return least
 
     def on_tick(self, time: int) -> int:
         """The first time from this one on at which a try may start on every link."""

@@ -9,7 +9,7 @@ from swapchain.planning.circuits.pooling import claim_delay, own_width, pooling_
 from swapchain.planning.circuits.rate import CircuitRate
 from swapchain.planning.circuits.table import CircuitLink, CircuitTable, encode
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
-from swapchain.planning.network import Network, Path
+from swapchain.planning.network import SLOTS_A_PAIR, Network, Path
 from swapchain.planning.timetables.stays import Stay
 from swapchain.planning.tries import MOST_TRIES
 from swapchain.planning.worth import utility
@@ -29,7 +29,7 @@ _STREAMING: Final = 8  # it may then last for so many times more pairs, since it
 _LONG_STUDY: Final = 1024  # pairs, from which on a prescribed circuit lasts for the following
 _STUDY_PAIR_TIMES: Final = 1000  # the end of a circuit loses segments, which must not bias a study
 _MOST_SLOTS: Final = 1 << 14  # of a calendar, which walks through each one that is booked
-_PURIFYING_SLOTS: Final = 1 << 19  # if it could not purify a pair in fewer
+_UTMOST_SLOTS: Final = 1 << 19  # if it could not purify a pair in fewer, or they are far finer than it needs
 _KEY_LIFE: Final = 0.2  # of its Werner value. A pair that has lost so much gives little key or none
 _LENDING: Final = 4.0  # a relay lends this share of a side's memories, over its link pairs in a lifetime
 
@@ -285,10 +285,12 @@ def _length(size: CircuitSize, links: list[CircuitLink], pairs: int, alone: bool
             longest = max(longest, _STREAMING * _PAIR_TIMES * _build_time(size))
         length = min(wanted + filling, float(longest)) + size.timing.claim_delay
     if books:
-        to_purify = (
-            min(_FILLINGS * size.first_pair, _PURIFYING_SLOTS * network.slot) if size.timing.stages else 0
+        to_purify = float(_FILLINGS * size.first_pair if size.timing.stages else 0)
+        own_slot = (
+            max([hop.span.emitter_time() / max(hop.chance, 1e-12) for hop in size.timing.hops]) / SLOTS_A_PAIR
         )
-        length = min(length, float(max(_MOST_SLOTS * network.slot, to_purify)))
+        needed = min(max(to_purify, _MOST_SLOTS * own_slot), float(_UTMOST_SLOTS * network.slot))
+        length = min(length, max(float(_MOST_SLOTS * network.slot), needed))
     # A try's number counts its link's successes. Half of the numbers are to spare.
     for i, link in enumerate(links):
         length = min(length, MOST_TRIES // link.width / 2 / size.timing.hops[i].chance * link.period)
