@@ -9,7 +9,7 @@ from swapchain.cli.plan_text import columns, expected, ms, route_facts
 from swapchain.formats.entries import CONFIRMED, GRADES, LEASED, MEASURED, REASONS
 from swapchain.formats.scenario_model import micros
 from swapchain.planning.capacity.demand import Between, between
-from swapchain.planning.circuits.choice import MANY
+from swapchain.planning.circuits.choice import weighed_demands
 from swapchain.planning.deadlines import offer_for
 from swapchain.planning.need import Need
 from swapchain.planning.network import Network
@@ -36,7 +36,7 @@ def show_pair(planner: Planner, a: str, b: str, need: Need, console: Console) ->
     console.print(_why(planner, found))
     if plan is None:
         return
-    demands = range(pairs, MANY + 1)
+    demands = [each for each in weighed_demands() if each >= pairs]
     more = next((more for more in demands if planner.offer(src, dst, need, more, found.size).circuits), 0)
     if more:
         console.print(f"Where {more} pairs or more are wanted at once, a circuit serves them.")

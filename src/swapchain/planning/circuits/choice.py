@@ -17,7 +17,7 @@ from swapchain.formats.entries import MEASURED
 from swapchain.formats.scenario_model import micros
 from swapchain.noise import werner_of
 from swapchain.planning.circuits.contest import MOST_EVENTS, events_for_a_race
-from swapchain.planning.circuits.route import CircuitRoute
+from swapchain.planning.circuits.route import MOST_PAIRS, CircuitRoute
 from swapchain.planning.circuits.soonest import USUAL, after_agreeing
 from swapchain.planning.estimate import Estimate
 from swapchain.planning.network import Network
@@ -27,8 +27,8 @@ from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.tries import circuit_hop
 from swapchain.planning.worth import worth
 
-MANY: Final = 64  # pairs; more single ones change the choice no further
-_MOST_IN_BATCHES: Final = 4096  # the same for batches
+MANY: Final = 64  # pairs. Larger demands are weighed in coarser steps, and only once they are asked for
+_MOST_IN_BATCHES: Final = 4096  # pairs, up to which a circuit that has won for fewer is weighed again
 BATCH: Final = 3  # pairs, from which on a request is a batch
 _CLEARLY: Final = 1.05  # times quicker, which a circuit must be: it takes three times the CPU time of chains
 # More, for each other route at a node. A circuit needs a far larger gap in a full calendar than a chain does.
@@ -49,8 +49,15 @@ class _Demand(NamedTuple):
 
 
 def _next_step(pairs: int) -> int:
-    """Demands are weighed at 1, 2, 3, 4, 6, 8, 12 and so on."""
-    return pairs + (1 << max(pairs.bit_length() - 2, 0))
+    """Demands are weighed at 1, 2, 3, 4, 6, 8, 12 and so on, and from `MANY` on at each doubling."""
+    return pairs + (1 << max(pairs.bit_length() - 2, 0)) if pairs < MANY else 2 * pairs
+
+
+def weighed_demands() -> list[int]:
+    demands = [1]
+    while demands[-1] < MOST_PAIRS:
+        demands.append(_next_step(demands[-1]))
+    return demands
 
 
 class Choice:
@@ -75,6 +82,7 @@ class Choice:
         margin = _CLEARLY + _FOR_EACH_OTHER * self._others
         self._margin: Final = max(margin, _WITH_PRIORITIES) if network.has_priorities else margin
         self._rehearsed: Estimate | None = None
+        self._steady = 0.0  # what a long rehearsal of the circuit gave, over its planned rate
         self._events: Final = events_for_a_race(network, nodes, False)
         # It rehearses wherever the formulas might be so many times off. A large network must trust them more.
         self._doubt: Final = max(_DOUBT * events_for_a_race(network, (), False) / MOST_EVENTS, 1.0)
@@ -87,7 +95,7 @@ class Choice:
         ] = {}  # whether a circuit wins, for batches of over `MANY` pairs in all
 
     def fewest(self, in_batches: bool) -> int:
-        """For fewer pairs than this, no circuit wins. It is above `MANY` if none does for so many."""
+        """For fewer pairs than this, no circuit wins."""
         if not self._fewest[in_batches]:
             pairs, gap = 1, _LOOSEST * max(self._shares)
             while pairs <= MANY and not self._may_win(gap, _Demand(pairs, in_batches)):
@@ -98,15 +106,20 @@ class Choice:
     def circuit_wins(
         self, pairs: int, in_batches: bool, find_routes: Callable[[], list[CircuitRoute]]
     ) -> bool:
-        while not self._wins[in_batches] and (fewest := self.fewest(in_batches)) <= min(pairs, MANY):
-            self._wins[in_batches] = self._weigh(_Demand(fewest, in_batches), find_routes)
+        while not self._wins[in_batches] and (fewest := self.fewest(in_batches)) <= min(pairs, MOST_PAIRS):
+            demand = _Demand(fewest, in_batches)
+            self._wins[in_batches] = self._weigh(demand, find_routes) and (
+                fewest <= MANY or self._lasts(demand)
+            )
             self._fewest[in_batches] = fewest if self._wins[in_batches] else _next_step(fewest)
         wins = self._wins[in_batches] and pairs >= self.fewest(in_batches)
         # Batches that never leave the route idle get what its nodes can give, so their waits no longer decide.
         step = 4 * MANY
         while in_batches and wins and step <= min(pairs, _MOST_IN_BATCHES):
             if step not in self._beyond:
-                self._beyond[step] = self._weigh(_Demand(step, True), find_routes)
+                self._beyond[step] = step <= self._fewest[True] or self._weigh(
+                    _Demand(step, True), find_routes
+                )
             wins, step = self._beyond[step], 4 * step
         return wins
 
@@ -116,6 +129,12 @@ class Choice:
             return False
         self.routes[demand.in_batches] = self.routes[demand.in_batches] or find_routes()
         return self._wins_for(gap, demand)
+
+    def _lasts(self, demand: _Demand) -> bool:
+        """For so many pairs the rates alone decide. A race's short rehearsals make too much of a first burst."""
+        route = next(route for route in self.routes[demand.in_batches] if route.works)
+        self._steady = self._steady or route.estimate().rate / route.plan(MOST_PAIRS).rate
+        return self._timetable_loses_to(self._to_beat(route, demand, self._steady), demand)
 
     def _may_win(self, gap: float, demand: _Demand) -> bool:
         """If nothing in it ever waited, against chains that a formula puts so far apart."""
