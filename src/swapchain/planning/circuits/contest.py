@@ -18,6 +18,7 @@ from swapchain.planning.circuits.plan import (
     outlasts_heralds,
 )
 from swapchain.planning.circuits.rehearsal import Rehearsal
+from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.network import Network, Path
 from swapchain.planning.worth import worth
 
@@ -29,6 +30,7 @@ _SURVIVORS: Final = (6, 4, 3, 2, 1)  # the most that are left after each round
 _FIRST_PAIRS: Final = 32  # of the first round
 _FEWEST_PAIRS: Final = 6  # likewise. To get so many, a round may overrun its events
 _OVERRUN: Final = 3  # times
+_STEP: Final = 64  # events between two looks at a rehearsal's time
 _TIE: Final = (
     0.03  # a gain that counts as none, for each route at a node. A rehearsal has its nodes to itself
 )
@@ -70,16 +72,24 @@ class Candidate:
     def runs_like(self, other: "Candidate") -> bool:
         return bool(self.table == other.table)
 
-    def rehearse(self, events: int) -> None:
-        """Play its next round. All candidates have the same clocks in the same round."""
+    def rehearse(self, events: int, to_fill: int) -> None:
+        """Play its next round. All candidates have the same clocks in the same round.
+
+        A long and wide circuit can spend its events while it fills, which shows nothing. It may then have `to_fill`.
+        """
         timing = self.size.timing
         rehearsal = Rehearsal(timing.network, self.table, timing.in_turn, self.rounds)
         rehearsal.play((_FIRST_PAIRS + 2 * self.table.links[0].width) << self.rounds, events)
+        while rehearsal.now < 2 * timing.opens and (played := rehearsal.events) < to_fill:
+            rehearsal.play(FOREVER, played + _STEP)
+            if rehearsal.events == played:
+                break
         if self.pairs or rehearsal.pairs:
             rehearsal.play(_FEWEST_PAIRS << self.rounds, _OVERRUN * events)
         rehearsal.finish_instant()
         self.pairs += rehearsal.pairs
-        self.time += max(rehearsal.now - timing.opens + timing.hops[0].period, rehearsal.now // 2, 1)
+        full = rehearsal.now - timing.opens + timing.hops[0].period
+        self.time += max(full, rehearsal.now // 2 if rehearsal.pairs else 0, 1)
         self.werners += rehearsal.werners
         self.rounds += 1
         if self.rounds == 1:
@@ -131,7 +141,7 @@ class Contest:
     """Each race starts from the last one's result. `events` is the most that one of them may take."""
 
     def __init__(self, trees: list[CircuitSize], events: int) -> None:
-        self._events: Final = events
+        self._round: Final = events // len(_SURVIVORS)
         self._all: Final[list[Candidate]] = []
         self._ranked = self._race(
             [size.tuned(Tuning(patience, True)) for size in trees for patience in _first_patiences(size)]
@@ -167,7 +177,7 @@ class Contest:
     def measure(self) -> None:
         """A winner that had no close rival has hardly been rehearsed, and its rate decides against a timetable."""
         while self.winner().rounds < len(_SURVIVORS) - 1:
-            self.winner().rehearse(self._events // len(_SURVIVORS) // 2)
+            self.winner().rehearse(self._round // 2, self._round)
 
     def _cutoff_matters(self, size: CircuitSize) -> bool:
         """If no segment reaches the usual cut-off, all pairs are clean enough, and a shorter one only loses some."""
@@ -194,7 +204,7 @@ class Contest:
                 break
             for each in running:
                 if each.rounds == played:
-                    each.rehearse(self._events // len(_SURVIVORS) // len(running))
+                    each.rehearse(self._round // len(running), self._round)
             # Two that gave the very same differ only in a cut-off that was never reached.
             running = list({each.first_round: each for each in running[::-1]}.values())[::-1]
             bar = max([each.at_worst() for each in running])
