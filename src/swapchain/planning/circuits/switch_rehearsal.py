@@ -7,7 +7,8 @@ all three nodes, and a node that has too few gives them to its oldest circuits.
 The rehearsal follows memories, and not messages. It takes every pair to be wanted.
 """
 
-from math import exp, log
+from collections import Counter
+from math import exp, log, sqrt
 from typing import Final
 
 from swapchain.formats.entries import CONFIRMED, MEASURED
@@ -23,6 +24,7 @@ _TAKES: Final = 8  # each with the circuits in another order of age
 _SWAPS: Final = 48  # after which a take ends
 _ROUNDS: Final = 3  # and so many more for each memory of the relay, since they may all be swapped at once
 _EVENTS_A_SWAP: Final = 40  # at most. Beyond that, most halves fade without a partner
+_STARVED: Final = 0.5  # of the rate that two sites get unpooled
 _MOST_KNOWN: Final = 1024  # answers that are remembered
 
 _TICK: Final = 0
@@ -35,21 +37,38 @@ _FREE_AT_RELAY: Final = 4
 def rehearse_switch(
     network: Network, relay: int, crowd: list[SitePair], memories: int, grade: int
 ) -> tuple[float, float]:
-    """The pairs a microsecond that the crowd gets from so many of the relay's memories: unpooled, and pooled."""
+    """The pairs a microsecond that the crowd gets from so many of the relay's memories: unpooled, and pooled.
+
+    The second is 0 if pooling would starve two of the sites. A link that always has a half takes each of the others' as
+    it comes, so that those never meet.
+    """
     key = network.window, network.extra_delays, relay, memories, grade, tuple(sorted(crowd))
     known = network.crowds
     if key not in known:
         if len(known) >= _MOST_KNOWN:
             known.clear()
-        swaps = [0.0, 0.0]
+        swaps, times = [0.0, 0.0], [0, 0]
+        served = [Counter[SitePair](), Counter[SitePair]()]
         for take in range(_TAKES):
             draws = Draws(take)
             by_age = [pair for _, pair in sorted([(draws.next(), pair) for pair in sorted(crowd)])]
             for pooled in (False, True):
-                swaps[pooled] += _Take(network, relay, by_age, memories, grade, pooled, draws).rate() / _TAKES
+                played = _Take(network, relay, by_age, memories, grade, pooled, draws)
+                swaps[pooled] += played.rate() / _TAKES
+                times[pooled] += played.now
+                served[pooled].update(played.served)
         chance = network.noise[relay].swap_success
-        known[key] = chance * swaps[False], chance * swaps[True]
+        known[key] = chance * swaps[False], 0.0 if _starves(served, times) else chance * swaps[True]
     return known[key]
+
+
+def _starves(served: list[Counter[SitePair]], times: list[int]) -> bool:
+    """Whether pooling leaves some two sites with far less than they get without it, beyond what chance explains."""
+    for pair, unpooled in served[False].items():
+        least = _STARVED * unpooled * times[True] / max(times[False], 1)
+        if sqrt(served[True][pair]) + 1 < sqrt(least):
+            return True
+    return False
 
 
 class _Link:
@@ -82,8 +101,9 @@ class _Take:
         self._links: Final[list[_Link]] = []
         self._order: Final = Heap()
         self._events: Final[list[tuple[int, int, int]]] = []  # each one's time, kind and link
-        self._now = 0
+        self.now = 0
         self._swaps = 0
+        self.served: Final = Counter[SitePair]()  # the swaps of each two sites
         circuits = self._circuits(crowd)
         self._share_relay(circuits, min(memories, MOST_MEMORIES))
         self._share_sites()
@@ -96,11 +116,11 @@ class _Take:
             self._wake(number)
         while self._order.size and len(self._events) < _EVENTS_A_SWAP * enough:
             time, kind, number = self._events[self._order.pop()]
-            if self._swaps >= enough and time > self._now:
+            if self._swaps >= enough and time > self.now:
                 break
-            self._now = time
+            self.now = time
             self._handle(kind, number)
-        return self._swaps / max(self._now, 1)
+        return self._swaps / max(self.now, 1)
 
     def _circuits(self, crowd: list[SitePair]) -> list[tuple[_Link, _Link]]:
         numbers, hops, circuits = dict[int, int](), dict[int, Hop](), list[tuple[_Link, _Link]]()
@@ -147,9 +167,9 @@ class _Take:
             self._tick(number)
         elif kind == _HERALD:
             self._on_herald(number)
-        elif kind == _FADED and link.halves and link.halves[0] + self._patience(link) <= self._now:
+        elif kind == _FADED and link.halves and link.halves[0] + self._patience(link) <= self.now:
             link.halves.pop(0)
-            self._free(number, self._now, self._now + link.hop.forward)
+            self._free(number, self.now, self.now + link.hop.forward)
         link.at_site += int(kind == _FREE_AT_SITE)
         link.at_relay += int(kind == _FREE_AT_RELAY)
         self._wake(number)
@@ -163,18 +183,18 @@ class _Take:
         if not link.ticking and self._slots(link) > 0:
             link.ticking, period = True, link.hop.period
             failed = int(min(-log(self._draws.next()) / link.hop.span.gain / link.width, 1e12))
-            self._at((max(self._now - 1, link.ticked) // period + 1 + failed) * period, _TICK, number)
+            self._at((max(self.now - 1, link.ticked) // period + 1 + failed) * period, _TICK, number)
 
     def _tick(self, number: int) -> None:
         link = self._links[number]
-        link.ticking, link.ticked, gain, slots = False, self._now, link.hop.span.gain, self._slots(link)
+        link.ticking, link.ticked, gain, slots = False, self.now, link.hop.span.gain, self._slots(link)
         slot = int(-log(1 - self._draws.next() * (1 - exp(-gain * link.width))) / gain)
         while slot < slots:
             link.at_relay -= 1
             link.at_site -= 1
-            self._at(self._now + link.hop.left, _HERALD, number)
+            self._at(self.now + link.hop.left, _HERALD, number)
             if self._measures_at_once():
-                self._at(self._now + link.hop.right, _FREE_AT_SITE, number)
+                self._at(self.now + link.hop.right, _FREE_AT_SITE, number)
             slot += 1 + int(min(-log(self._draws.next()) / gain, 1e12))
 
     def _measures_at_once(self) -> bool:
@@ -187,26 +207,27 @@ class _Take:
         return self._network.span_lifetime(link.hop.span)
 
     def _on_herald(self, number: int) -> None:
-        link, loaded = self._links[number], self._now - self._links[number].hop.left
+        link, loaded = self._links[number], self.now - self._links[number].hop.left
         waiting = [(self._links[each].halves[0], each) for each in link.partners if self._links[each].halves]
         if not waiting:
             link.halves.append(loaded)
-            self._at(max(loaded + self._patience(link), self._now), _FADED, number)
+            self._at(max(loaded + self._patience(link), self.now), _FADED, number)
             return
         other = min(waiting)[1]
         other_loaded = self._links[other].halves.pop(0)
         worked = self._draws.next() < self._network.noise[self._relay].swap_success
         self._swaps += 1
+        self.served[min(link.site, self._links[other].site), max(link.site, self._links[other].site)] += 1
         self._on_swapped(number, other, other_loaded, worked)
         self._on_swapped(other, number, loaded, worked)
 
     def _on_swapped(self, number: int, other: int, other_loaded: int, worked: bool) -> None:
         """A site that keeps its half does so until the pair opens, which needs the other site's lease."""
         hop, far = self._links[number].hop, self._links[other].hop
-        swapped = self._now + self._network.swap_times[self._relay]
+        swapped = self.now + self._network.swap_times[self._relay]
         passed_on = swapped
         if worked and self._grade != MEASURED:
-            leased = self._now + far.forward if self._pooled else other_loaded + far.right
+            leased = self.now + far.forward if self._pooled else other_loaded + far.right
             passed_on = max(swapped, leased + far.backward)
             passed_on += far.forward + far.backward if self._grade == CONFIRMED else 0
         self._free(number, swapped, passed_on + hop.forward)
