@@ -41,14 +41,15 @@ class EmitterUser:
         self._first_tick: Final = first_tick
         self._ready_since = NEVER
 
-    def catch_up(self, now: int) -> None:
-        tick = now - (now - self._first_tick) % self.terms.period
+    def catch_up(self, soonest: int) -> None:
+        """The ticks from `soonest` on are still to come, and that may be one of this very instant."""
+        tick = soonest - 1 - (soonest - 1 - self._first_tick) % self.terms.period
         if tick >= self._ready_since:
             self.last_try = tick
 
-    def set_ready(self, now: int, ready: bool) -> None:
-        self.catch_up(now)
-        self._ready_since = now if ready else NEVER
+    def set_ready(self, soonest: int, ready: bool) -> None:
+        self.catch_up(soonest)
+        self._ready_since = soonest if ready else NEVER
 
     def rank(self, now: int) -> tuple[bool, float, int]:
         """The least comes first. A circuit does so for a share of the time that goes by its weight."""
@@ -119,7 +120,7 @@ class Emitters(Timer):
             if (old := emitter.user) is not None and shares.get(old):
                 shares[old] -= 1
             elif old is not None:
-                old.catch_up(now)
+                old.catch_up(self._runtime.soonest_try())
                 if old.last_try >= emitter.free_at:
                     emitter.free_at = old.last_try + old.terms.time
                 emitter.user = None

@@ -233,7 +233,7 @@ class CircuitSide(Timer):
     def _ask_for_emitters(self, now: i64) -> None:
         """A try that awaits its herald counts too, since the node does not know yet that it has worked."""
         if (user := self._emitter_user) is not None and (emitters := self._context.emitters) is not None:
-            user.set_ready(now, self._reserved > 0)
+            user.set_ready(self._context.runtime.soonest_try(), self._reserved > 0)
             ahead = self.owner is not None and self.owner.is_ahead(self)
             emitters.ask(now, user, min(self._reserved + len(self._awaiting), self._width), ahead)
 
@@ -278,6 +278,7 @@ class CircuitSide(Timer):
             slots = min(slots, self._room())
         if (user := self._emitter_user) is not None and (emitters := self._context.emitters) is not None:
             user.set_ready(now, slots > 0)
+            user.catch_up(now + 1)
             slots = min(slots, emitters.ready_for(now, user))
         count: i64 = 0
         while self._tick == now:
