@@ -151,7 +151,7 @@ class EndRole(ChainRole):
         # A lease may be late by half of the slack, or by what late rounds need. The commit is then still in time.
         node_plan = self.node_plan
         slack = max(self.expiry - node_plan.closes_early - self.start - node_plan.opens - node_plan.hold, 0)
-        retrying = node_plan.downstream.late * node_plan.downstream.period if self.may_run_late() else i64(0)
+        retrying = self.late_rounds(node_plan.downstream) * node_plan.downstream.period
         latest = self.start + node_plan.ready + max(slack // 2, retrying)
         job = self._owner.job(self)
         stale = node_plan.grade == MEASURED and now - self.downstream.loaded > node_plan.most_stored

@@ -34,7 +34,7 @@ class LinkListener(Timer):
         """None of the tries that an end has just loaded made a link pair."""
         raise NotImplementedError
 
-    def run_late(self, since: i64, until: i64, link_plan: LinkPlan) -> bool:
+    def run_late(self, since: i64, until: i64, link_plan: LinkPlan, round: i64) -> bool:
         """Make room for a late round, if the chain has time for one."""
         raise NotImplementedError
 
@@ -218,7 +218,7 @@ class LinkSide(Timer):
         since, slot = max(now, self._late_until), i64(owner.context.slot)
         until = now + self.link_plan.period
         self._late_until = until - until % slot + slot
-        return owner.run_late(since, until, self.link_plan)
+        return owner.run_late(since, until, self.link_plan, self._round)
 
     def _choose(self, owner: LinkListener, shared: i64) -> None:
         """Keep the first try that worked among those numbered below `shared`, and release the others."""

@@ -66,22 +66,29 @@ class ChainRole(LinkListener):
             stored += weighed(-self.start, self.node_plan.ends_weight)
         return Terms(grade, self.expiry, correction, stored)
 
-    def may_run_late(self) -> bool:
-        """Whether the window has the time for late rounds that the timetable gave it. A deadline may have cut it."""
+    def late_rounds(self, link_plan: LinkPlan) -> i64:
+        """Those of a link that the window has time for. A deadline may have cut it, and so the last of them."""
         node_plan = self.node_plan
-        return (
-            self.start + node_plan.opens + node_plan.delay + node_plan.hold + node_plan.closes_early
-            <= self.expiry
+        lacking = (
+            self.start
+            + node_plan.opens
+            + node_plan.delay
+            + node_plan.hold
+            + node_plan.closes_early
+            - self.expiry
         )
+        if lacking <= 0:
+            return link_plan.late
+        return max(link_plan.late - (lacking + link_plan.period - 1) // link_plan.period, 0)
 
-    def run_late(self, since: i64, until: i64, link_plan: LinkPlan) -> bool:
+    def run_late(self, since: i64, until: i64, link_plan: LinkPlan, round: i64) -> bool:
         waits = self.downstream.memory >= 0 or self.upstream.memory >= 0  # a relay's other half
         calendar, memories = self.context.calendar, link_plan.firm + i64(waits)
         unbooked = max(since, self._booked_until + self.context.slot)  # a chain must not be in its own way
         room = self.downstream is self.upstream or calendar.bears_late(
             unbooked, until, memories, self.node_plan.demand
         )
-        if not room or not self.may_run_late():
+        if not room or round >= link_plan.rounds + self.late_rounds(link_plan):
             return False
         calendar.add_late(since, until, memories)
         return True
