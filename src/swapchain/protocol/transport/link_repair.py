@@ -16,7 +16,7 @@ from mypy_extensions import i64
 from swapchain.hardware.rng import hash_wide
 from swapchain.planning.network import Network
 from swapchain.protocol.interfaces import NEVER, LinkPort, Runtime, Timer
-from swapchain.protocol.messages import Event, LinkMessage, LossReport, Routed
+from swapchain.protocol.messages import Event, Herald, LinkMessage, LossReport, Routed
 from swapchain.protocol.peer_messages import is_needed_confirm
 from swapchain.protocol.transport.loss_rate import BURST, LossRate
 
@@ -79,8 +79,10 @@ class NumberedPort(LinkPort):
         number = self.sent - 1
         history.keep(self.link_repair.runtime.clock(), number, message)
         decisive = decisive or (isinstance(message, Routed) and is_needed_confirm(message))
+        # A link's next round follows at once, so a herald that comes any later ends the chain.
+        spacing = i64(0) if isinstance(message, Herald) else self.link_repair.spacing
         for repeat in range(history.rate.repeats(self.sent - self._first, decisive)):
-            self.transmit(message, number << 1 & _TAGS | 1, (repeat + 1) * self.link_repair.spacing)
+            self.transmit(message, number << 1 & _TAGS | 1, (repeat + 1) * spacing)
         if history.rate.clean(number - self._first):
             self.history = None
 
