@@ -28,7 +28,7 @@ from swapchain.planning.refusals import (
     no_circuit,
 )
 from swapchain.planning.routes.custom_route import CustomRoute
-from swapchain.planning.routes.router import Router
+from swapchain.planning.routes.router import Router, beside
 from swapchain.planning.schedule import NO_WINDOW, Window
 from swapchain.planning.timetables.custom_order import CustomOrder
 from swapchain.planning.timetables.plan import Plan
@@ -320,6 +320,8 @@ class Planner(Offers):
         cost = best.cost_at(prices)
         # Each node has about an even part of the cost, as it has of a timetable's.
         scale = len(best.nodes) / fsum([prices.of(node) / self.network.memories[node] for node in best.nodes])
+        for path in known:
+            avoid = beside(path, avoid)
         path = self._reach.cheapest_path(best.nodes, scale, prices, avoid)
         if not path or path in known:
             return None

@@ -10,7 +10,7 @@ from swapchain.planning.routes.possible_routes import PossibleRoutes
 from swapchain.planning.routes.shortest_paths import AStar, Graph, Tree
 from swapchain.planning.tries import Hop, choose_hop, choose_hops
 
-__all__ = ["Avoid", "Path", "Router", "touches"]
+__all__ = ["Avoid", "Path", "Router", "beside", "touches"]
 
 # Ways of weighing a link.
 _OUT: Final = 0  # a message's delay away from the searching site
@@ -103,6 +103,7 @@ class Router:
                 break
             if path not in paths:
                 paths.append(path)
+            avoid = beside(path, avoid)
             for relay in path[1:-1]:
                 penalties[relay] = penalties.get(relay, 0.0) + tree.reach(dst) / (2 * len(path))
         return paths
@@ -227,6 +228,11 @@ def _typical_cost(network: Network) -> float:
     plain = sum(hop.cost for hop in singles)
     hops = choose_hops(network, singles, plain / 2, [network.span_lifetime(span) for span in sample], 0.0)
     return plain / 2 + sum(hop.cost for hop in hops)
+
+
+def beside(path: Path, avoid: Avoid) -> Avoid:
+    """What a search for another route avoids. A direct link has no relay whose price could turn the search away."""
+    return avoid | {(path[0], path[1])} if len(path) == 2 else avoid
 
 
 @lru_cache(maxsize=64)

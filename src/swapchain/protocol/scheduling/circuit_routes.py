@@ -26,7 +26,9 @@ _BARREN: Final = 12.0  # pairs that were due, of which none came. Chance explain
 _FIRST_REPLAN: Final = 2  # circuits before another route is looked for; then twice as many
 _SLOWNESS: Final = 0.25  # so much of the time that a route needs for a circuit's pairs counts as waiting
 _TURN: Final = 256  # pairs, after which another route of a researcher's rule has its turn
-_FULL: Final = 16.0  # the surcharge that a set puts on the relays that it fills itself
+_FULL: Final = (
+    16.0  # the surcharge that a set puts on the relays that it fills itself, or on a direct link's ends
+)
 
 
 @final
@@ -252,7 +254,9 @@ class CircuitRouteSet(RouteSet):
 
     def _own_prices(self) -> Prices:
         prices = Prices(self._context.network.is_endpoint)
-        prices.surcharges.update({relay: _FULL for route in self._known for relay in route.nodes[1:-1]})
+        prices.surcharges.update(
+            {node: _FULL for route in self._known for node in route.nodes[1:-1] or route.nodes}
+        )
         return prices
 
     def _add_cheapest(self, prices: Prices, avoid: Avoid) -> None:
