@@ -68,7 +68,7 @@ def _verdicts(network: Network, asked: list[DemandClass]) -> Table:
     )
     for verdict, group in sorted(groups.items()):
         counts = sum(stream.clients for stream in group), sum(stream.arrivals for stream in group)
-        cells = [f"{_weight(group) / _weight(asked):.1%}", *(f"{count:,}" for count in counts)]
+        cells = [f"{_weight(group) / _weight(asked):.1%}", *(f"{count:,.0f}" for count in counts)]
         cells += [rate_text(sum(stream.rate_per_s for stream in group))] * len(rates)
         if circuits := [route for stream in group for route in stream.offer.circuits[:1]]:
             cells += [_hops([route.nodes for route in circuits]), ""]

@@ -18,8 +18,8 @@ from swapchain.scenario.rules import NodeName, suggest, tidy
 @dataclass(frozen=True)
 class DemandClass:
     ask: Ask
-    clients: int  # closed loop
-    arrivals: int  # the trace's rows
+    clients: float  # closed loop
+    arrivals: float  # the trace's rows
     offer: PlanSet
     rate_per_s: float = 0  # of the rows with a rate, as a mean over the run
     weight: float = 0  # its clients, and all its arrivals
@@ -35,9 +35,9 @@ class DemandClass:
         )
 
 
-def open_at_once(network: Network, clients: int, rate_per_s: float) -> int:
+def open_at_once(network: Network, clients: float, rate_per_s: float) -> int:
     """The requests that are open just after one has come, if an arrival stays for a base timeout."""
-    return max(clients, 1) + int(rate_per_s * network.base_timeout / 1e6)
+    return max(round(clients), 1) + int(rate_per_s * network.base_timeout / 1e6)
 
 
 @dataclass(frozen=True)
