@@ -27,6 +27,10 @@ def graded_for(planner: Planner, src: int, dst: int, need: Need, allowed: int) -
     for grade in grades:
         if (ample := _ample(planner, src, dst, grade, allowed)) is not None:
             return ample
+        # The first promise is not given up for a plan that has the time to fail once.
+        timely = None if grade == grades[-1] else _timely(planner, src, dst, grade, allowed, USUAL)
+        if timely is not None and allowed > 2 * min(planner.offer(src, dst, timely).times(src, USUAL)):
+            return timely
     for luck in (USUAL, LUCKY):
         for grade in grades:
             if (timely := _timely(planner, src, dst, grade, allowed, luck)) is not None:
