@@ -16,6 +16,8 @@ _BOLDEST: Final = 1 << 14  # with which even one pair gets the longest circuit
 _STUDY_BOLDNESS: Final = 64  # at the start, where the scenario prescribes circuits
 _ALONE: Final = 0.7  # of its planned pairs, which a circuit should give that has its route to itself
 _CROWDED: Final = 0.1  # of those that a booking would give, below which its route is crowded
+# The same where the site has chains too. Those book first, so a circuit that books nothing gets only what they leave.
+_CROWDED_BY_CHAINS: Final = 0.5
 _IDLE: Final = 0.1  # of its length. A circuit that has no pair to make for longer needs no further route
 _SURE: Final = 4.0  # pairs that must have been due for that
 # Pooled circuits that share a link well each give few pairs, and would lose by booking. So a pooled route is crowded
@@ -41,6 +43,7 @@ class CircuitPace:
         self.paid_from = 0  # when it last booked
         self.weight = 0.0  # its requests' priorities. It falls slowly, since a client may be between two
         self.rests_until = 0
+        self.beside_chains = False  # at this site, when the last circuit was queued
         self._network: Final = network
         self._has_given = False  # any pair, ever
         self._futile_pairs = 0.0
@@ -104,7 +107,8 @@ class CircuitPace:
         pooled = plan.table.pooling is not None
         if not plan.books and not network.greedy:
             self._due, self._got = self._due + booked_rate * busy, self._got + came
-            too_few = not self._got if pooled else self._got < _CROWDED * self._due
+            least = _CROWDED_BY_CHAINS if self.beside_chains else _CROWDED
+            too_few = not self._got if pooled else self._got < least * self._due
             sure = self._due > (_SURE_IF_POOLED if pooled else _SURE)
             if too_few and sure:
                 self.on_held_up()

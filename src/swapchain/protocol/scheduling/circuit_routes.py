@@ -136,6 +136,7 @@ class CircuitRouteSet(RouteSet):
     def on_queued(self, now: i64, weight: float) -> None:
         """A new circuit looks for room."""
         self.pace.on_queued(now, weight)
+        self.pace.beside_chains = self._context.circuit_calendar.serves_chains(now)
         for route in self._circuits:
             route.full_until = 0
 
