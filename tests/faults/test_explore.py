@@ -206,7 +206,6 @@ def test_a_request_is_served_once_all_has_healed(seed):
     assert not judge(draw_case(seed), cpu_s=600).failures
 
 
-@pytest.mark.xfail(reason="a leased plan with time to spare wins", strict=True, raises=AssertionError)
 def test_a_request_gets_a_confirmed_plan_that_has_little_time_to_spare():
     assert not judge(draw_case(77101887), cpu_s=600).failures
 

@@ -1,5 +1,6 @@
 """A switch pools its circuits where that gives more pairs, and nowhere else."""
 
+from collections import Counter
 from itertools import combinations
 from math import comb
 
@@ -69,6 +70,15 @@ def test_a_crowd_keeps_its_own_tries_where_each_claim_would_cost_a_tick(tmp_path
     )
     assert not len(default.records("r", records.CLAIM))
     assert default.summary.pairs_per_sim_s > 1.5 * pooled.summary.pairs_per_sim_s
+
+
+@pytest.mark.parametrize(("own", "share"), [([], 0.3), ([OWN_SWITCH], 0.04)], ids=["default", "pooled"])
+def test_two_far_sites_get_pairs_beside_a_near_one(tmp_path, own, share):
+    scenario = switch(3, 0.01, 1, "duration_ms=20000", *own, memories=4, pairs=1)
+    near, *far = scenario.links
+    pairs = audited(replace(scenario, links=(replace(near, success=0.7), *far)), tmp_path).pairs
+    counts = Counter(tuple(sorted(ends)) for ends in pairs["ends"][~pairs["void"]].tolist())
+    assert counts[B, C] > share * max(counts[A, B], counts[A, C]) > 0
 
 
 def test_a_switch_pools_only_while_its_crowd_lasts(tmp_path):

@@ -1,10 +1,12 @@
 """What `plan` says of a network that is too large to plan whole."""
 
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 import swapchain
 from swapchain.cli.main import app
+from swapchain.formats.scenario_model import Arrival, Ask
 from swapchain.planning.capacity import ceiling, survey
 
 
@@ -37,6 +39,16 @@ def test_a_part_gives_the_whole_ceiling_and_says_that_it_is_a_part(network, whol
     used, all_used = (sum(plan.nodes["memory_use"] > 0) for plan in (part, whole))
     assert used < 0.6 * all_used, "its requests lie together"
     assert f"only the {part.planned_share:.1%} of the demand that is nearest to" in command("plan", network)
+
+
+def test_many_kinds_of_request_between_the_same_sites_share_one_ceiling(monkeypatch):
+    scenario = replace(swapchain.load("line8"), demand=(), duration_ms=100, warmup_ms=0)
+    asks = [Ask(*((0, 8) if at < 400 else (8, 0)), deadline_ms=50 + at) for at in range(800)]
+    scenario = replace(scenario, arrivals=tuple(Arrival(ask, at / 8) for at, ask in enumerate(asks)))
+    whole = swapchain.plan(scenario).ceiling_per_s
+    monkeypatch.setattr(survey, "_MOST_CLASSES", 100)
+    part = swapchain.plan(scenario)
+    assert part.planned_share == 1 and part.ceiling_per_s == pytest.approx(whole, rel=0.05)
 
 
 def test_planning_stops_when_its_time_is_up_unless_all_is_asked_for(network, whole, monkeypatch):
