@@ -15,6 +15,10 @@ from swapchain.formats.entries import CONFIRMED
 from swapchain.formats.scenario_model import Ask
 from swapchain.planning.circuits.pooling import pools_in_a_crowd
 from swapchain.planning.network import Network
+from swapchain.policies import fair_switch
+from swapchain.policies.actions import Wait
+from swapchain.policies.switch_view import Claim, Demand, SwitchView
+from swapchain.policies.view import Segment
 
 OWN_SWITCH = "protocol.switch=swapchain.policies.fair_switch:switch"
 
@@ -72,13 +76,23 @@ def test_a_crowd_keeps_its_own_tries_where_each_claim_would_cost_a_tick(tmp_path
     assert default.summary.pairs_per_sim_s > 1.5 * pooled.summary.pairs_per_sim_s
 
 
-@pytest.mark.parametrize(("own", "share"), [([], 0.3), ([OWN_SWITCH], 0.04)], ids=["default", "pooled"])
-def test_two_far_sites_get_pairs_beside_a_near_one(tmp_path, own, share):
-    scenario = switch(3, 0.01, 1, "duration_ms=20000", *own, memories=4, pairs=1)
+@pytest.mark.parametrize(("idle", "waits"), [(500, False), (7000, True), (8500, False), (15_000, True)])
+def test_two_sites_that_have_long_gone_without_keep_a_half_for_a_part_of_the_time(idle, waits):
+    def demand(key, links, idle):
+        return Demand(key, links, links, 1, 1, 1.0, 1.0, 0, idle, 1000)
+
+    half = Segment(0, 0, 0, 1, 0, 0, 1.0)
+    demands = [demand(0, ("near", "far"), 10), demand(1, ("far", "further"), idle)]
+    (action,) = fair_switch.switch(SwitchView({"near": [half], "far": [half], "further": []}, demands))
+    assert isinstance(action, Wait if waits else Claim)
+
+
+def test_two_far_sites_get_pairs_beside_a_near_one(tmp_path):
+    scenario = switch(3, 0.01, 1, "duration_ms=20000", memories=4, pairs=1)
     near, *far = scenario.links
-    pairs = audited(replace(scenario, links=(replace(near, success=0.7), *far)), tmp_path).pairs
+    pairs = audited(replace(scenario, links=(replace(near, success=0.7), *far)), tmp_path).tables.pairs
     counts = Counter(tuple(sorted(ends)) for ends in pairs["ends"][~pairs["void"]].tolist())
-    assert counts[B, C] > share * max(counts[A, B], counts[A, C]) > 0
+    assert counts[B, C] > 0.3 * max(counts[A, B], counts[A, C]) > 0
 
 
 def test_a_switch_pools_only_while_its_crowd_lasts(tmp_path):
