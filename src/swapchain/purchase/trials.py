@@ -123,7 +123,9 @@ class Trials:
         wait_ms, requests, undelivered = _measure(run, start, stop, self.goal.percentile)
         if is_check and not (requests or undelivered):
             raise BadInput(f"{scenario.name}: no request is made between warmup_ms and duration_ms")
-        held = (run.nodes["memory_use"].to_numpy() * memories * run.end_ms / scenario.duration_ms).round(6)
+        # Where most of the work falls into the drain, the busiest node counts as full, and no node as more than that.
+        use = run.nodes["memory_use"].to_numpy() * run.end_ms / scenario.duration_ms
+        held = (use / max(use.max(), 1) * memories).round(6)
         added = int((memories - self.owned).sum())
         met = wait_ms <= (self.goal.wait_ms if is_check else self.aim_ms)
         return Trial(
