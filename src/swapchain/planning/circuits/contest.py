@@ -80,7 +80,7 @@ class Candidate:
         timing = self.size.timing
         rehearsal = Rehearsal(timing.network, self.table, timing.in_turn, self.rounds)
         rehearsal.play((_FIRST_PAIRS + 2 * self.table.links[0].width) << self.rounds, events)
-        while rehearsal.now < 2 * timing.opens and (played := rehearsal.events) < to_fill:
+        while rehearsal.now < 2 * timing.opens and events <= (played := rehearsal.events) < to_fill:
             rehearsal.play(FOREVER, played + _STEP)
             if rehearsal.events == played:
                 break
