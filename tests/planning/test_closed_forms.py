@@ -53,6 +53,15 @@ def test_two_links_try_again_at_the_tick_after_their_swap(success, swap, delays,
     check(saturated(delays, success, per_ms, swap_success=swap, attempt_ms=tick), per_ms, tmp_path)
 
 
+@pytest.mark.xfail(
+    reason="bookings are rounded outwards, and allow for retries", strict=True, raises=AssertionError
+)
+def test_timetables_keep_one_memory_busy(tmp_path):
+    scenario = saturated([0.25], 0.96, 20)
+    scenario = replace(scenario, protocol=replace(scenario.protocol, scheduler="calendar"))
+    assert run(scenario, tmp_path).summary.pairs_per_sim_s > 0.9 * 1000 * 0.96 / 0.25
+
+
 @pytest.mark.parametrize("success", [0.3, 0.9])
 def test_an_emitter_is_free_for_the_tick_at_which_its_herald_comes(success, tmp_path):
     per_ms = success / 0.25
