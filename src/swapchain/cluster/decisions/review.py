@@ -51,7 +51,7 @@ def reviewed(map: Map, view: View[ServingReport]) -> Map | None:
 
 
 def _needs_a_jump(map: Map, view: View[ServingReport], in_doubt: bool) -> bool:
-    """Nodes that still run go on with their numbers, and the others' sites catch up with theirs."""
+    """Not beside a host that has stayed up. The others catch up with it, and no folder says how far it has got."""
     folders = {rank: heard.body.folder for rank, heard in view.reports.items()}
     wary = {
         rank: replace(its, kind="copy") if its.continuity.unproven else its for rank, its in folders.items()
@@ -59,7 +59,7 @@ def _needs_a_jump(map: Map, view: View[ServingReport], in_doubt: bool) -> bool:
     return (
         (in_doubt or map.restored or any(_may_have_forgotten(its, wary) for its in view.era.voters))
         and any(its.continuity.jump for its in folders.values())
-        and not any(heard.body.shards for heard in view.reports.values())
+        and FolderAtStart() not in folders.values()
     )
 
 
