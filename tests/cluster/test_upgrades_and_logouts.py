@@ -13,6 +13,7 @@ from rigs.cluster.heirs import goes_on_without_the_last, start
 from rigs.cluster.rig import FOREVER, until
 
 import swapchain
+from swapchain.checkpoints.folder import _source
 from swapchain.cluster.access import Access, ChangeAccess
 from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.map import Map
@@ -57,35 +58,36 @@ def test_a_launched_host_audits_with_the_code_that_it_began_with(rig, installed)
     assert "all five promises held" in rig.do("down", rig.out)
 
 
-def test_a_copy_is_shared_kept_while_it_is_held_and_never_used_once_it_is_damaged(installed):
-    def begin():
-        code = (
-            "from swapchain.running_copy import *; run_from_a_copy(); print(swapchain.__path__[0]); input()"
-        )
-        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-        process = subprocess.Popen(
-            [sys.executable, "-uc", code], env=os.environ | environment, text=True, **pipes
-        )
-        return process, Path(process.stdout.readline().strip())
+# It says what it has of the package, first itself and then in a new Python, once it is told to.
+LOOKS_LATE = """
+import subprocess, sys
+from swapchain.running_copy import run_from_a_copy
+run_from_a_copy()
+print("copied", flush=True)
+input()
+look = '''
+import pkgutil
+from swapchain.checkpoints.folder import _source
+from swapchain.cluster.shard import kinds
+print(_source().hex(), len(pkgutil.get_data("swapchain.report", "templates/report.html")), flush=True)
+'''
+exec(look)
+subprocess.run([sys.executable, "-P", "-c", look], check=True)
+"""
 
-    def used_once():
-        process, copy = begin()
-        process.communicate("\n")
-        return copy
 
+def test_a_copy_needs_no_file_that_a_cleaner_or_anybody_else_could_reach(installed, tmp_path):
     package, environment = installed
-    holder, first = begin()
-    assert used_once() == first != package
-    (package / "errors.py").write_text("# another release\n")
-    second = used_once()
-    assert second != first and (first / "errors.py").stat().st_size > 100
-    holder.communicate("\n")
-    (second / "api.py").unlink()
-    assert (used_once() / "api.py").exists() and not first.exists() and not second.exists()
-
-    first.parent.parent.chmod(0o777)  # so anybody could have put code there
-    environment["HOME"] = str(package.parent)
-    assert used_once().is_relative_to(package.parent / ".cache")
+    environment = os.environ | environment | {"HOME": str(tmp_path / "tmp")}
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "env": environment}
+    with subprocess.Popen([sys.executable, "-P", "-c", LOOKS_LATE], **pipes) as process:
+        assert process.stdout.readline() == "copied\n"
+        upgrade(package)
+        shutil.rmtree(package / "report")
+        shutil.rmtree(tmp_path / "tmp")
+        seen = process.communicate("\n")[0].splitlines()
+    page = Path(swapchain.__path__[0], "report", "templates", "report.html")
+    assert seen == [f"{_source().hex()} {page.stat().st_size}"] * 2
 
 
 @pytest.mark.parametrize(

@@ -21,7 +21,6 @@ from zlib import crc32
 
 from msgspec import Struct, json
 
-import swapchain
 from swapchain.audit.pipeline.checkpoint_file import SCRATCH
 from swapchain.compiled import is_compiled
 from swapchain.errors import BadInput
@@ -34,6 +33,7 @@ from swapchain.formats.scenario_model import Scenario
 from swapchain.formats.seal import shared_digest
 from swapchain.formats.trace_sums import cut_sums
 from swapchain.plugins.seals import edited_source
+from swapchain.running_copy import own_sources
 from swapchain.storage import write_log
 from swapchain.storage.store import Store
 
@@ -325,6 +325,5 @@ def build_of(scenario: Scenario) -> str:
 
 @cache
 def _source() -> bytes:
-    files = matching(Path(swapchain.__path__[0]), "**/*.py")
     kind = f"{sys.version_info[:2]} {is_compiled()}".encode()
-    return sha256(b"".join([kind, *map(Path.read_bytes, files)])).digest()
+    return sha256(b"".join([kind, *own_sources()])).digest()

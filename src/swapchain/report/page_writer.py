@@ -1,6 +1,7 @@
 """What all pages share: their charts and CSV files, and the filling in of a template."""
 
 import logging
+import pkgutil
 import warnings
 from base64 import b64encode
 from collections.abc import Callable, Iterable, Iterator
@@ -96,9 +97,14 @@ class PageWriter:
         return self._out
 
 
+def _template(name: str) -> str:
+    """Through the package's loader, so that a process which runs from a copy has its own."""
+    return (pkgutil.get_data("swapchain.report", f"templates/{name}") or b"").decode()
+
+
 def rendered(template: str, **values: Any) -> str:
     pages = jinja2.Environment(
-        loader=jinja2.PackageLoader("swapchain.report"),
+        loader=jinja2.FunctionLoader(_template),
         autoescape=True,
         undefined=jinja2.StrictUndefined,
         trim_blocks=True,
