@@ -80,7 +80,7 @@ def _kept(seal: Seal, key: str) -> Seal:
             f"{file} has changed since the run's code was sealed. "
             f"Only a new run with --set {key}={seal.function} takes it as it is now"
         )
-    if (usable := seals.for_this_build(seal)) is not seal:
+    if (usable := seals.for_this_build(seal)).copy is not seal.copy:
         note(
             f"{seal.function} was sealed with {seal.made_by}, so it is sealed again from its stored sources. "
             "What their import reads is taken as it is now"

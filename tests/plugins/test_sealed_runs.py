@@ -18,6 +18,7 @@ from rigs.cluster.takeovers import UP, all_run
 from rigs.workflow.own_policy import KEYS, LONG, POLICY, SHORT
 
 import swapchain
+from swapchain.plugins.seals import THIS_BUILD
 from swapchain.report.differences import differences
 
 OWN = [word for key in KEYS for word in ("--set", key)]
@@ -178,6 +179,16 @@ def test_another_python_seals_the_stored_sources_again(rig):
     shutil.rmtree(rig.path / "lab")
     write(rig, "", f"longest = {SHORT}")
     assert "sealed again from its stored sources" in rig.do("sim", "first", "--out", "again")
+    assert traces(rig.path / "again") == traces(rig.path / "first")
+
+
+def test_another_release_keeps_the_copy_and_its_tables(rig, set_table):
+    write(rig, "from tuning import N", "longest = N")
+    (rig.path / "tuning.py").write_text(TABLE)
+    rig.do("sim", "line8", *OWN, "--out", "first")
+    edit_seal(rig.path / "first", made_by=THIS_BUILD.replace(swapchain.__version__, "0.6.0"))
+    set_table(SHORT)
+    assert "sealed again" not in rig.do("sim", "first", "--out", "again")
     assert traces(rig.path / "again") == traces(rig.path / "first")
 
 

@@ -10,7 +10,7 @@ from swapchain.fresh_process import in_a_fresh_process
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.plugins.plugin import Plugin
-from swapchain.plugins.seals import THIS_BUILD
+from swapchain.plugins.seals import is_of_this_python
 from swapchain.sealing import sealed, tried
 
 
@@ -19,8 +19,11 @@ def sealed_for_a_host(scenario: Scenario) -> Scenario:
 
 
 def of_this_build(scenario: Scenario) -> Scenario:
-    """Another machine's seals may have been made by another Python."""
-    foreign = any(seal.made_by != THIS_BUILD for seal in scenario.seals or ())
+    """Another machine's seals may have been made by another Python.
+
+    Those of an earlier release stay as they are. If they cannot be loaded, `swapchain restart` refuses.
+    """
+    foreign = not all(map(is_of_this_python, scenario.seals or ()))
     return sealed_for_a_host(scenario) if foreign else scenario
 
 

@@ -21,7 +21,8 @@ from swapchain.plugins.libraries import is_own, version_of
 from swapchain.plugins.loading import Loader
 from swapchain.plugins.names import is_of_a_session
 
-THIS_BUILD: Final = f"Python {sys.version_info[0]}.{sys.version_info[1]} and swapchain {__version__}"
+_THIS_PYTHON: Final = f"Python {sys.version_info[0]}.{sys.version_info[1]} "
+THIS_BUILD: Final = f"{_THIS_PYTHON}and swapchain {__version__}"
 _of_this_session: Final[dict[str, Seal]] = {}  # functions that no import gives, by the names that they got
 
 
@@ -105,10 +106,22 @@ def load(made: Seal) -> Any:
         ) from error
 
 
+def is_of_this_python(made: Seal) -> bool:
+    """A copy has bytecode, which no other version of Python can run."""
+    return made.made_by.startswith(_THIS_PYTHON)
+
+
 def for_this_build(made: Seal) -> Seal:
-    """Another Python's or release's copy cannot be loaded, so it is sealed again from its stored sources."""
+    """A copy that cannot be loaded is sealed again from its stored sources, whose import may now find other tables.
+
+    Another release's copy can be loaded, unless it refers to some name of swapchain's that has moved.
+    """
     if made.made_by == THIS_BUILD:
         return made
+    if is_of_this_python(made):
+        with suppress(BadInput):
+            load(made)
+            return replace(made, made_by=THIS_BUILD)
     if is_of_a_session(made.function):
         raise BadInput(f"was defined in a Python session, so its copy needs {made.made_by}")
     with _importing_from(made.sources):
