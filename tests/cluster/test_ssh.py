@@ -27,6 +27,16 @@ def test_logins_that_a_busy_server_drops_are_tried_again(rig, ssh):
     assert_clean(rig.summary())
 
 
+def test_a_login_is_tried_again_also_in_the_words_of_a_current_client(rig):
+    rig.write_hosts(1)
+    (rig.path / "ssh").write_text(
+        "mkdir dropped && echo 'Connection closed by 127.0.0.1 port 22' && exit 255\n"
+        'for last; do :; done; exec sh -c "$last"'
+    )
+    short = "--set", "duration_ms=400", "--set", "fault=[]"
+    rig.do("run", "--hosts", "hosts", "--ssh", "sh ssh", "--wait", 240, *short, "--out", rig.out)
+
+
 def test_a_server_that_drops_every_login_is_named_with_what_ssh_said(rig):
     rig.write_hosts(3)
     (rig.path / "ssh").write_text(

@@ -16,9 +16,12 @@ from msgspec.structs import replace
 from swapchain.cluster.config import HostConfig, HostEvent
 from swapchain.cluster.host_command import start_host
 
-# OpenSSH names this function when a server hangs up before its greeting. By default sshd does that to some of the
-# logins that arrive while ten are under way, as when many machines are behind one jump host. No command has run yet.
-_DROPPED: Final = re.compile(r"^(kex|ssh)_exchange_identification: ", re.MULTILINE)
+# OpenSSH says one of these when a server hangs up during a login; from 9.6 on, often only the second. By default sshd
+# does that to some of the logins that arrive while ten are under way, as when many machines are behind one jump host.
+# No command has run yet.
+_DROPPED: Final = re.compile(
+    r"^((kex|ssh)_exchange_identification: |Connection (closed|reset) by \S+ port \d+)", re.MULTILINE
+)
 _SSH_FAILED: Final = 255
 # In wall seconds. A dropped login is tried again after a random pause, whose upper limit doubles each time.
 _FIRST_PAUSE: Final = 0.5
