@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from typing import Final
 
 from swapchain.cluster.host_command import host_ahead
+from swapchain.first_process import leave_a_reaper_if_first
 from swapchain.hashes import fix_hashes_of_children, restart_with_fixed_hashes
 
 _CALL_OWN_CODE: Final = frozenset({"sim", "run", "up", "host", "plan", "buy", "sweep", "explore", "netqasm"})
@@ -22,5 +23,7 @@ def started_up() -> Iterator[None]:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # or importing NumPy spins a thread on every core
     # If the parent ignored it, the kernel would reap this process's children before they could be waited for.
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    if sys.argv[1:2] in (["host"], ["run"]):
+        leave_a_reaper_if_first()
     with host_ahead(sys.argv[1:2] == ["run"]):
         yield
