@@ -1,18 +1,24 @@
 """`swapchain restart` on real hosts, with clients that keep asking, and with packages that really change."""
 
+import os
 import signal
+import socket
+import subprocess
+import sys
+from pathlib import Path
 from urllib.request import urlopen
 
 import pytest
-from rigs.cluster.fleet import Fleet
+from rigs.cluster.fleet import Fleet, deliver_five
 from rigs.cluster.folders import SSH, machines
 from rigs.cluster.joining import LIGHT, join, light_demand, sound  # noqa: F401
-from rigs.cluster.rig import FOREVER, assert_clean, until
+from rigs.cluster.rig import FOREVER, HANG_TIMEOUT, SWAPCHAIN, assert_clean, until
 from rigs.cluster.steady_clients import SteadyClients, assert_known
 from rigs.cluster.takeovers import UP
 from rigs.cluster.upgrades import install, set_version
 
 from swapchain import __version__
+from swapchain.client import Refusal, connect
 from swapchain.cluster.control.api import GetInvitation, Invitation
 from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.host.folders import read_map
@@ -286,6 +292,19 @@ def test_down_in_the_middle_of_a_restart_drains_and_audits(rig):
     assert_clean(rig.summary(folder))
 
 
+def test_down_now_in_the_middle_of_a_restart_audits_every_machine(rig):
+    rig.run_first(UNTIL_DOWN)
+    (fleet := Fleet(rig)).up()
+    rig.deliver(1, folder := fleet.folder(0))
+    command = rig.start("restart", folder, "--wait", 240)
+    until(lambda: len([*rig.path.glob("waits-*")]) == 3, "all hosts are successors")
+    command.kill()
+    rig.do("down", folder, "--now", status=None)
+    summary = rig.summary(folder)
+    assert summary["delivered"] and not any(summary["violations"].values())
+    assert not [line for line in summary["unchecked"] if "trace" in line or "machine" in line]
+
+
 def test_a_host_serves_its_metrics_again_and_a_run_is_not_restarted(rig):
     fleet = Fleet(rig, 1)
     address = f"{fleet.addresses[0]}:27600"
@@ -300,3 +319,135 @@ def test_a_host_serves_its_metrics_again_and_a_run_is_not_restarted(rig):
     rig.start("run", *FOREVER, "--out", run := rig.path / "run")
     rig.deliver(1, run)
     assert "is not of a cluster that `up` has started" in rig.do("restart", run, status=2)
+
+
+def test_a_rule_keeps_its_table_through_an_upgrade(rig):
+    package, environment = install(rig.path)
+    (rig.path / "rule.py").write_text(
+        "CLOSED = open('closed').read()\ndef admit(view):\n    return CLOSED not in view.request.key\n"
+    )
+    (rig.path / "closed").write_text("blue")
+    up = "up", *FOREVER, *LIGHT, "--set", "protocol.admit=rule:admit", "--out", rig.out
+    rig.finish(rig.start(*up, **environment))
+    (rig.path / "closed").write_text("red")
+    set_version(package, "99")
+    assert "on swapchain 99" in rig.do("restart", rig.out, "--wait", 240)
+    assert len(deliver_five(rig.out, "aspen", "dogwood", "red")) == 5
+    with connect(rig.out, "aspen", timeout_s=HANG_TIMEOUT) as client, pytest.raises(Refusal):
+        client.submit("dogwood", key="blue", kind="measure")
+
+
+def test_a_file_that_would_stop_a_successor_or_its_shards_is_found_first(rig):
+    fleet = Fleet(rig, 2)
+    for rank in range(2):
+        fleet.start(rank, "--up", "--wait", 240, *FOREVER, *LIGHT)
+    sound(rig, folder := fleet.folder(0), range(2))
+    join(rig, 2)
+    until(lambda: sound(rig, folder, range(3))[2] and not read_map(folder).owed, "it has its share")
+    shard = next(each.folder(fleet.folder(2)) for each in read_map(folder).shards if each.rank == 2)
+    for file in rig.path / "key.members-0", shard / "run.json", shard / "faults" / "live.json":
+        sound_text = file.read_text() if file.exists() else "{}"
+        file.write_text("damaged")
+        said = rig.do("restart", folder, "--wait", 240, status=3)
+        assert "nothing was restarted" in said and f"{file.name}: is damaged" in said
+        file.write_text(sound_text)
+    assert not read_map(folder).restart.lives
+
+
+# A successor finds both its addresses gone, for as long as the file is there.
+NO_ADDRESSES = """
+import os, socket
+
+def create_server(address, usual=socket.create_server, **options):
+    if address[1] in (27500, 27600) and os.path.exists("gone"):
+        raise OSError(99, "Cannot assign requested address")
+    return usual(address, **options)
+
+socket.create_server = create_server
+"""
+
+
+def test_a_successor_needs_neither_its_script_nor_its_output_nor_what_it_can_do_without(rig, monkeypatch):
+    rig.run_first(NO_ADDRESSES)
+    (script := rig.path / "script.py").write_text("from swapchain.__main__ import main; main()")
+    (rig.path / "rule.py").write_text("def admit(view):\n    return True\n")
+    address = (fleet := Fleet(rig, 1)).addresses[0]
+    options = "--metrics", f"{address}:27600", "--listen", f"{address}:27500"
+    with monkeypatch.context() as patch:
+        patch.setattr("rigs.cluster.rig.SWAPCHAIN", [sys.executable, script])
+        host = fleet.start(0, "--up", *FOREVER, *LIGHT, "--set", "protocol.admit=rule:admit", *options)
+    rig.deliver(1, folder := fleet.folder(0))
+    script.unlink()
+    host.stdout.close()
+    for name in "sealed-code.json", "addresses.json":
+        (folder / name).write_text("damaged")
+    (rig.path / "gone").touch()
+    command = rig.start("restart", folder, "--wait", 240)
+    until(lambda: (command.poll(), host.poll()) != (None, None), "one of them has ended")
+    assert host.poll() is None and "The host has restarted" in rig.finish(command)
+    (rig.path / "gone").unlink()
+
+    def listens():
+        with socket.socket() as call:
+            return not call.connect_ex((address, 27500))
+
+    until(listens, "teams can call again")
+    rig.deliver(1, folder)
+
+
+# The command looks for the successors only once the file is there.
+HELD_UP = """
+import os, time
+from swapchain.cluster.restart.command import _Restart
+
+def await_successors(self, *arguments, usual=_Restart.await_successors):
+    while not os.path.exists("go-on"):
+        time.sleep(0.05)
+    return usual(self, *arguments)
+
+_Restart.await_successors = await_successors
+"""
+
+
+def test_machines_may_join_and_be_drained_before_the_command_has_seen_the_end(rig):
+    rig.run_first(HELD_UP)
+    fleet = Fleet(rig)
+    for rank in range(3):
+        fleet.start(rank, "--up", "--wait", 240, *FOREVER, *LIGHT)
+    sound(rig, folder := fleet.folder(0), range(3))
+    generation, command = read_map(folder).generation, rig.start("restart", folder, "--wait", 120)
+    until(lambda: read_map(folder).generation > generation, "the successors have begun")
+    join(rig, 3)
+    sound(rig, folder, range(4))
+    rig.do("drain", folder, 2)
+    (rig.path / "go-on").touch()
+    assert "3 hosts have restarted" in rig.finish(command)
+
+
+@pytest.mark.needs("unshare")
+def test_a_host_that_is_a_containers_first_process_leaves_no_zombies_and_hears_signals(rig, monkeypatch):
+    container = ["unshare", "--map-root-user", "--pid", "--fork", "--mount-proc"]
+    if subprocess.run([*container, "true"], check=False).returncode:
+        pytest.skip("this machine allows no namespaces")
+    fleet = Fleet(rig, 1)
+    with monkeypatch.context() as patch:
+        patch.setattr("rigs.cluster.rig.SWAPCHAIN", [*container, *SWAPCHAIN])
+        host = fleet.start(0, "--up", *FOREVER, *LIGHT)
+    rig.deliver(1, folder := fleet.folder(0))
+    (first,) = rig.children_of(host.pid)
+    rig.do("restart", folder, "--wait", 240)
+    children = Path(f"/proc/{first}/task/{first}/children")
+    until(lambda: len(children.read_text().split()) < 10, "the 20 nodes have been reaped")
+    os.kill(first, signal.SIGTERM)
+    rig.finish(host, None)
+    assert host.returncode in (0, 1) and rig.summary(folder)["interrupted"]
+
+
+def test_a_release_that_cannot_read_the_audits_rows_is_refused(rig):
+    """0.6.0 would take their frames for plain rows."""
+    package, environment = install(rig.path)
+    rig.finish(rig.start("up", *FOREVER, *LIGHT, "--out", rig.out, **environment))
+    with (package / "formats" / "folder.py").open("a") as file:
+        file.write("FORMAT = 8\n")
+    said = rig.do("restart", rig.out, "--wait", 240, status=3)
+    assert "nothing was restarted" in said and "has format" in said

@@ -368,7 +368,13 @@ def _be_host(config: "HostConfig", metrics: str | None, listen: tuple[str, int] 
     path, rank = Path(config.folder), config.rank
     config.listen = listen
     endings: list[Finished] = []
-    _serve(monitor := _monitor(metrics, path))
+    try:
+        _serve(monitor := _monitor(metrics, path))
+    except BadInput as error:
+        if not config.is_successor:
+            raise
+        monitor = None
+        log(f"{error}. This host goes on without it until its next restart.")
 
     def announce(event: HostEvent) -> None:
         if isinstance(event, Running):

@@ -21,6 +21,7 @@ from swapchain.files.space import succeeds
 DEFAULT_PORT: Final = 7400
 # MPI's come first: what `mpirun` starts inside a Slurm job inherits the job script's SLURM_PROCID.
 _RANKS: Final = ("OMPI_COMM_WORLD_RANK", "PMIX_RANK", "PMI_RANK", "MV2_COMM_WORLD_RANK", "SLURM_PROCID")
+_ADDRESSES: Final = "addresses.json"
 _FORM: Final = "write ADDRESS[:PORT] [cores=N] [zone=NAME] [ssh=DESTINATION] [python=PATH]"
 
 
@@ -143,10 +144,21 @@ def resolve(machine: Machine) -> Address:
 
 
 def resolve_all(machines: tuple[Machine, ...], folder: Path) -> list[Address]:
+    """As `addresses_of`, and notes them in the folder."""
+    addresses = addresses_of(machines, folder)
+    named = {
+        m.address: address
+        for m, (address, _) in zip(machines, addresses, strict=True)
+        if m.address != address
+    }
+    if named != _last_addresses(folder):
+        succeeds(lambda: write_durably(folder / _ADDRESSES, json.encode(named)))
+    return addresses
+
+
+def addresses_of(machines: tuple[Machine, ...], folder: Path) -> list[Address]:
     """A lost machine's name may go with it. It then has the address that it last had, by this host's folder."""
-    file = folder / "addresses.json"
-    last = read_json(file, dict[str, str]) if exists(file) else {}
-    addresses = []
+    addresses, last = [], _last_addresses(folder)
     for machine in machines:
         try:
             addresses.append(resolve(machine))
@@ -154,14 +166,15 @@ def resolve_all(machines: tuple[Machine, ...], folder: Path) -> list[Address]:
             if machine.address not in last and not machine.drained:
                 raise
             addresses.append((last.get(machine.address, "127.0.0.1"), machine.port))
-    named = {
-        m.address: address
-        for m, (address, _) in zip(machines, addresses, strict=True)
-        if m.address != address
-    }
-    if named != last:
-        succeeds(lambda: write_durably(file, json.encode(named)))
     return addresses
+
+
+def _last_addresses(folder: Path) -> dict[str, str]:
+    """By name. A damaged file counts as a lost one."""
+    with suppress(BadInput):
+        if exists(folder / _ADDRESSES):
+            return read_json(folder / _ADDRESSES, dict[str, str])
+    return {}
 
 
 def take_port(hosts: list[Address], rank: int) -> socket.socket:

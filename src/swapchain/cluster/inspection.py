@@ -49,6 +49,14 @@ def inspect_folder(path: Path) -> None:
     for name in (*_FOLDERS, *(str(each.relative_to(path)) for each in matching(path, "council/*"))):
         if exists(path / name, follow_symlinks=False) and not is_dir(path / name):
             raise BadInput(f"{path / name}: is not a folder")
+    inspect_shard(path)
+
+
+def inspect_shard(path: Path) -> None:
+    """The files that each shard has of its own, in the host's folder or in one below it."""
+    folder = RunFolder(path)
+    if exists(path / "run.json"):
+        folder.header()
     folder.changed_inputs(folder.facts())
     folder.faults()
     with decoding(path / "faults" / "live.json"):

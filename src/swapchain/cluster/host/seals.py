@@ -33,15 +33,15 @@ class Seals:
         self._config = config
         self._is_the_runs = False
         self._taken: str | None = None
-        if named_functions(config.scenario):
+        if named_functions(config.scenario) and not config.is_successor:  # which has its predecessor's
             self._make_offer(Path(config.folder))
 
     def _make_offer(self, path: Path) -> None:
-        """A `run` that has begun has its folders' copy. A launched host or a successor is given its offer."""
+        """A `run` that has begun has its folders' copy. A launched host is given its offer."""
         config, scenario = self._config, self._config.scenario
         kept = RunFolder(path).seals() if state_of(path) is not State.NEW else ()
         self._is_the_runs = bool(kept) and not config.options.stay_up
-        if config.launched or config.is_successor:
+        if config.launched:
             return
         if self._is_the_runs:
             scenario = replace(scenario, seals=kept)

@@ -179,6 +179,10 @@ class ServingHost(MachineHost):
         ]
         # The machine may use its right to serve only while the map has every process that can still act.
         self._feed.publish(map, 0 if unwanted or supervisor.dying() else self._seat.right_until)
+        # `down --now` waits for the end of a restart, since shards that have not started leave nothing to audit.
+        if self._has_run and all(shard.is_live for shard in map.shards) and map.shards:
+            self._restarting_until = 0.0
+        supervisor.defers_at_once = monotonic() < self._restarting_until and not self._signal
         if not self._has_left:
             self._end(unwanted, map)
             self._run_shards(wanted.values(), map)

@@ -41,6 +41,7 @@ class Supervisor:
 
     def __init__(self, config: HostConfig, feed: MapFeed, switchboard: Switchboard, started: float) -> None:
         self.closing: Close | None = None
+        self.defers_at_once = False  # a `closing` that would make starting shards give up
         self.attempts: list[Attempt] = []  # it is only ever replaced, so any thread may read it
         self.learnt = Learnt()  # by any of the shards, up to their last words
         self.failures = 0  # since the host last set it back
@@ -106,10 +107,11 @@ class Supervisor:
         An attempt fails once at most, and not after its summary.
         """
         self._bury()
+        closing = None if self.closing and self.closing.at_once and self.defers_at_once else self.closing
         for attempt in self.attempts:
             if (process := attempt.process) is None:
                 continue
-            if attempt.heard_at and attempt.told != (closing := self.closing):
+            if attempt.heard_at and closing and attempt.told != closing:
                 attempt.told = closing
                 process.tell(closing)
             while any(each is attempt for each in self.attempts) and not process.events.empty():

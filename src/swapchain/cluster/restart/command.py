@@ -9,8 +9,9 @@ from swapchain.cluster.control.api import GetInvitation, GetMap, GetStatus, Host
 from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.map import Map
 from swapchain.cluster.restart.messages import GetReadiness, Readiness, RestartAll
-from swapchain.cluster.roster import members
+from swapchain.cluster.roster import as_in, members
 from swapchain.errors import BadInput, RunFailed
+from swapchain.files.presence import exists
 
 # In wall seconds.
 _LOOK_EVERY: Final = 0.3
@@ -44,17 +45,21 @@ def restart_cluster(control: ControlClient, without: Collection[int], wait_s: fl
         raise BadInput(f"there is no machine {unknown[0]}; the ranks are {', '.join(map(str, ranks))}")
     if up := sorted({*without} & {*control.answered}):
         raise BadInput(f"machine {up[0]} answers, and --without is only for a machine that is away")
-    restart = _Restart(control, [rank for rank in ranks if rank not in without], wait_s)
+    restart = _Restart(control, without, wait_s)
     before, version = restart.check()
     restart.order(RestartAll(_latest_map(before).lives, _is_half_done(before)))
     after = restart.await_successors(before, version)
     decided = _latest_map(after).restart
     time = decided.time if decided.lives == _latest_map(before).lives else 0
-    return Restarted(len(after), time, {host.readiness.version for host in before.values()}, version)
+    return Restarted(len(before), time, {host.readiness.version for host in before.values()}, version)
 
 
 def _latest_map(hosts: dict[int, _Host]) -> Map:
     return max((host.map for host in hosts.values()), key=lambda map: map.lineage.length, default=Map())
+
+
+def _is_among(earlier: dict[int, _Host], rank: int, host: _Host) -> bool:
+    return rank in earlier and earlier[rank].readiness.process == host.readiness.process
 
 
 def _is_half_done(hosts: dict[int, _Host]) -> bool:
@@ -63,8 +68,15 @@ def _is_half_done(hosts: dict[int, _Host]) -> bool:
 
 
 class _Restart:
-    def __init__(self, control: ControlClient, ranks: list[int], wait_s: float) -> None:
-        self._control, self._ranks, self._wait_s = control, ranks, wait_s
+    """Machines may join or be drained at any time."""
+
+    def __init__(self, control: ControlClient, without: Collection[int], wait_s: float) -> None:
+        self._control, self._without, self._wait_s = control, without, wait_s
+
+    @property
+    def _ranks(self) -> list[int]:
+        """As of the last survey."""
+        return [rank for rank in members(self._control.info.machines) if rank not in self._without]
 
     def check(self) -> tuple[dict[int, _Host], str]:
         """Returns the hosts, and the version that all have installed.
@@ -75,9 +87,7 @@ class _Restart:
         while True:
             version, probed = self._probe(), hosts
             hosts = self._await_readiness()
-            if version and all(
-                its.readiness.process == probed[r].readiness.process for r, its in hosts.items()
-            ):
+            if version and all(_is_among(probed, rank, its) for rank, its in hosts.items()):
                 return hosts, version
             if monotonic() > deadline:
                 raise RunFailed(f"{_UNCHANGED}, since some host did not last until it had been checked")
@@ -125,10 +135,13 @@ class _Restart:
         while True:
             sleep(_LOOK_EVERY)
             hosts = self._survey()
-            old = [r for r, its in hosts.items() if its.readiness.process == before[r].readiness.process]
+            old = [r for r, its in hosts.items() if _is_among(before, r, its)]
             if _is_half_done(before):
                 old = [rank for rank in old if hosts[rank].readiness.version != version]
-            lacking = [f"{self._name(rank)} does not answer" for rank in self._ranks if rank not in hosts]
+            if not hosts and exists(self._control.path / "summary.json"):
+                raise RunFailed("the cluster has been taken down meanwhile, and its audit is in summary.json")
+            awaited = sorted(before.keys() & self._ranks - hosts.keys())
+            lacking = [f"{self._name(rank)} does not answer" for rank in awaited]
             lacking += [f"{self._name(rank)} has not restarted" for rank in old]
             if not (lacking := lacking or [*self._hindrances(hosts)]):
                 return hosts
@@ -146,6 +159,14 @@ class _Restart:
                 )
 
     def _survey(self) -> dict[int, _Host]:
+        while True:
+            hosts, info = self._ask_all(), self._control.info
+            machines = as_in(_latest_map(hosts), info.machines)
+            if machines == info.machines:
+                return hosts
+            info.machines = machines
+
+    def _ask_all(self) -> dict[int, _Host]:
         ask = self._control.ask
         return self._of_all(
             lambda rank: _Host(

@@ -28,7 +28,10 @@ def config_for(config: HostConfig, port: int) -> HostConfig:
 
 
 def become_successor(config: HostConfig) -> NoReturn:
-    """Runs this process's own command line again. That must look for `inherited_config` before it does anything."""
+    """Runs this process's command again. That must look for `inherited_config` before it does anything.
+
+    Python finds the package as it has for the probe, since the script that was first started may be gone.
+    """
     assert config.held and config.inherited_port is not None
     with open(file := memory_file(), "wb", closefd=False) as out:
         out.write(config.encode())
@@ -36,7 +39,8 @@ def become_successor(config: HostConfig) -> NoReturn:
         os.set_inheritable(descriptor, True)
     flush_output()
     environment = installed_environment() | {_VARIABLE: str(file)}
-    os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], environment)
+    module = "swapchain.cluster" if config.launched else "swapchain"
+    os.execve(sys.executable, [sys.executable, "-P", "-m", module, *sys.argv[1:]], environment)
 
 
 def inherited_config() -> HostConfig | None:
