@@ -229,6 +229,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [around-the-run-again](around-the-run-again.md): The start, the stop and the audit, a third time.
 - [the-last-few-percent](the-last-few-percent.md): The last few percent: less memory, and no more speed.
 - [shared-machinery](shared-machinery.md): Messages that wait as bytes, districts out of lock-step, and a prefetch that lost.
+- [what-0.7.0-left-out](what-0.7.0-left-out.md): Parting fixes and speed work from the features that were built beside them.
 - [districts-in-step](districts-in-step.md): Pipes in shared memory for `sim`, the main job's roofline, and a search for numbers that wrap.
 - [slim-roles](slim-roles.md): Slim roles for chains and circuits.
 

@@ -5,7 +5,7 @@ import shutil
 import numpy as np
 import pytest
 from rigs.cluster.folders import SHORT, do_hosts, flip, machines
-from rigs.cluster.rig import EAGER_ROUNDS, FOREVER, some_are_dropped, until
+from rigs.cluster.rig import EAGER_ROUNDS, FOREVER, assert_clean, some_are_dropped, until
 
 from swapchain.audit.check import audit
 from swapchain.audit.rows import RECORD
@@ -234,3 +234,28 @@ def test_a_finished_run_passes_only_with_whole_traces_on_another_machine(rig, ha
     words = "host", "--hosts", "hosts", "--key", "key", "--wait", "240", "--resume"
     for host in [rig.start(*words, home, "--rank", rank) for rank, home in enumerate((rig.out, other))]:
         rig.finish(host, int(bool(harm)))
+
+
+_KILLED_BEFORE_ITS_NODES_BOOT = """
+import os, signal
+from swapchain.cluster.shard.faults.fault_injector import FaultInjector
+
+def start_nodes(self, *arguments, usual=FaultInjector.start_nodes):
+    if not os.path.exists(mark := {mark!r}):
+        open(mark, "w").close()
+        os.kill(os.getpid(), signal.SIGSTOP)
+    usual(self, *arguments)
+
+FaultInjector.start_nodes = start_nodes
+"""
+
+
+def test_a_node_that_never_booted_has_lost_no_records(rig):
+    rig.run_first(_KILLED_BEFORE_ITS_NODES_BOOT.format(mark=str(mark := rig.path / "starting")))
+    rig.start("up", "--out", rig.out, *FOREVER)
+    until(mark.exists, "the nodes are about to start")
+    rig.kill_all()
+    rig.do("up", "--out", rig.out, *FOREVER)
+    rig.deliver()
+    rig.do("down", rig.out)
+    assert_clean(rig.summary())

@@ -41,7 +41,10 @@ def recover_folder(context: ShardContext, time: Timekeeper, last_end: int, outda
     new = [node for node in context.places if is_heir and not trace_length(folder.trace(node))]
     traces = [folder.trace(node) for node in context.places.keys() - new]
     unsealed = [trace for trace in traces if not (closed and is_sealed(trace, last_end))]
-    whole = all(trace_length(trace) and not falls_short(trace) for trace in unsealed)
+    may_be_empty = last_end == 0  # the shard was ended in its first start, before every node had booted
+    for trace in unsealed if may_be_empty else ():
+        trace.touch()
+    whole = all((may_be_empty or trace_length(trace)) and not falls_short(trace) for trace in unsealed)
     whole = whole and (closed or not any(_lags_its_ledger(folder, site) for site in context.clients))
     kept = time.mark.cache_survived and not closed and whole
     lost = (outdated or (bool(unsealed) and not kept)) and not is_heir
