@@ -15,6 +15,7 @@ A snapshot has every byte and time stamp of its original, so nothing inside the 
 | **Each site's last write, noted in `/dev/shm`, and the boot's identity** | Chosen. Memory is the one place that no disk's snapshot has. A reboot leaves no proof, and so makes a jump. |
 
 None of the losers was built. The signs of a copy, which the hosts had already, also count against a folder.
+At first only the sites kept notes. An outside check then put back the live snapshots of three machines, of which only one had sites that had written since, and nothing jumped. So holders keep notes too, and any two machines in doubt make the jump.
 A missing note counts for nothing within one boot. Otherwise each upgrade, and each start in a new container, would jump.
 
 ## Who decides

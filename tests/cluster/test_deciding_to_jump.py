@@ -16,13 +16,13 @@ FOLDERS = {
 }
 
 
-def jumps(folders, led_s=100.0, lost_shard=False):
+def jumps(folders, led_s=100.0, lost_shard=False, machines=3):
     reports = {
         r: Heard(10 + r, ServingReport(1, folder=FOLDERS[its]), 0.0) for r, its in enumerate(folders.split())
     }
     view = View(0, 10, 0.0, -led_s, reports, Timing(), era=Era(ERA, ((0, 1, 2),)))
     shards = (Shard(3, 1, (0,), 3, life=4),) * lost_shard
-    map = reviewed(Map(rewinds=False, lineage=Lineage(((1, 5),)), shards=shards), view)
+    map = reviewed(Map(rewinds=False, lineage=Lineage(((1, 5),)), shards=shards, machines=machines), view)
     return map and map.lineage.restores
 
 
@@ -34,6 +34,7 @@ def jumps(folders, led_s=100.0, lost_shard=False):
         ("proven proven empty", ()),
         ("unproven unproven unproven", (Restore(500, 20, True),)),
         ("unproven unproven proven", (Restore(700, 20, True),)),
+        ("proven proven proven unproven unproven", (Restore(700, 20, True),)),
         ("empty empty proven", (Restore(700, 10, True),)),
         ("unproven unproven up", ()),
         ("empty empty empty", ()),
@@ -46,3 +47,8 @@ def test_they_jump_unless_most_folders_are_proven_or_a_host_has_stayed_up(folder
 def test_not_while_a_host_that_is_unheard_may_still_serve():
     assert jumps("unproven unproven unproven", led_s=0.01, lost_shard=True) is None
     assert jumps("unproven unproven unproven", lost_shard=True)
+
+
+def test_the_leader_first_hears_the_machines_that_do_not_vote():
+    assert jumps("proven proven proven", led_s=0.01, machines=5) is None
+    assert jumps("proven proven proven", machines=5) == ()

@@ -219,6 +219,22 @@ def test_copies_of_several_machines_folders_all_make_the_same_jump(rig):
     assert min(int(identity) for _, identity in new) > max(int(identity) for _, identity in old)
 
 
+def test_a_holder_notices_a_snapshot_that_lacks_another_machines_writes(rig):
+    """Only the copies are put back, so no site's own note can show it."""
+    SteadyClients(folder := start(rig, 3), "kept").stop()
+    rig.do("down", folder)
+    rig.expect_no_processes()
+    snapshot = shutil.copytree(rig.out, rig.path / "snapshot")
+    lost = SteadyClients(folder := start(rig, 3), "lost").stop()
+    assert max(position for _, *pairs in lost.values() for position, _ in pairs) < 10**15
+    rig.do("down", folder)
+    rig.expect_no_processes()
+    for home in sorted(rig.out.glob("host-*"))[:2]:
+        revert(home / "held", snapshot / home.name / "held")
+    told = SteadyClients(start(rig, 3)).stop()
+    assert min(position for _, *pairs in told.values() for position, _ in pairs) > 10**15
+
+
 def test_pairs_are_used_and_requests_cancelled_by_their_new_names(lab):
     lab.up()
     with lab.site("a") as site:

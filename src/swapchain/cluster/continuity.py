@@ -1,7 +1,7 @@
 """Whether a machine's folder is as its last start left it, and the number to which clients' numbers jump if it is not.
 
-A block-level snapshot looks just like its original. So each site also notes its last write outside the folder, in this
-machine's memory. A folder that is behind those notes has been set back. After a reboot there are none, and so no proof.
+A block-level snapshot looks just like its original. So sites and holders also note their last writes outside the
+folder, in this machine's memory. A folder that is behind them has been set back. A reboot leaves no proof.
 The notes are kept for each jump, since the folders of two histories may take turns on one machine.
 """
 
@@ -27,8 +27,8 @@ _CELL: Final = 8  # bytes
 class Witness:
     """The time of each site's last write. Where the machine's memory takes no file, it knows nothing."""
 
-    def __init__(self, run: str, last_jump: int, rank: int) -> None:
-        self._name = f"{run} {last_jump} {rank}"
+    def __init__(self, run: str, last_jump: int, rank: int, of_copies: bool = False) -> None:
+        self._name = f"{run} {last_jump} {rank}" + " copies" * of_copies
         self._file: int | None = None
 
     def note(self, site: int, time: int) -> None:

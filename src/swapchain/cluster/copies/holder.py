@@ -12,6 +12,7 @@ from typing import Final, NamedTuple
 from msgspec import Raw, msgpack
 
 from swapchain.cluster.address_book import AddressBook
+from swapchain.cluster.continuity import Witness
 from swapchain.cluster.copies.choice import best_of
 from swapchain.cluster.copies.keeper import Keeper
 from swapchain.cluster.copies.messages import Ack, Attach, Batch, Gathered, GetTips, GetWrites, Piece, Tip
@@ -66,6 +67,7 @@ class Holder:
         self._caller = local()
         self._arrived = deque[_Arrival]()
         self._syncing = Lock()
+        self._witness: Witness | None = None
 
     def answer(self, connection: RpcConnection, request: object) -> None:
         """Each caller has a thread of its own. A refusal ends the connection."""
@@ -124,7 +126,15 @@ class Holder:
             keeper.append([bytes(message) for _, message, batch in admitted if batch.writes or batch.stamp])
             for _, _, batch in admitted:
                 holdings.take(batch)
+                if batch.writes:
+                    self._note(batch.writes[-1])
             return {line: Ack(batch.number, holdings.is_whole(line.shard)) for line, _, batch in admitted}
+
+    def _note(self, write: NumberedWrite) -> None:
+        if self._witness is None:  # no jump is made while a host stays up
+            map = self._feed.map()
+            self._witness = Witness(map.history, map.lineage.last_jump, self._rank, of_copies=True)
+        self._witness.note(write.site, write.time)
 
     def _tips(self, shard: Shard, sites: set[int]) -> dict[int, Tip]:
         holdings, map = self.keeper.holdings, self._feed.map()

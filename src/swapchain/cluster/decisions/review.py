@@ -32,6 +32,10 @@ def reviewed(map: Map, view: View[ServingReport]) -> Map | None:
         return None
     if in_doubt and unheard and view.led_s < _AWAITED_FOR * view.stretch:
         return None
+    if _all_have_just_started(folders.values()) and not all(
+        r in folders or view.lapsed(r) for r in map.members
+    ):
+        return None
     if _needs_a_jump(map, view, in_doubt):
         if not all(shard.state == "away" or view.lapsed(shard.rank, shard.life) for shard in map.shards):
             return None
@@ -50,17 +54,19 @@ def reviewed(map: Map, view: View[ServingReport]) -> Map | None:
     )
 
 
+def _all_have_just_started(folders: Collection[FolderAtStart]) -> bool:
+    """And some folder is used. A host that has stayed up brings the others up to date, and does not say its time."""
+    return FolderAtStart() not in folders and any(its.continuity.jump for its in folders)
+
+
 def _needs_a_jump(map: Map, view: View[ServingReport], in_doubt: bool) -> bool:
-    """Not beside a host that has stayed up. The others catch up with it, and no folder says how far it has got."""
+    """Each write is on three machines, which need not vote, and no site starts from fewer than two old copies."""
     folders = {rank: heard.body.folder for rank, heard in view.reports.items()}
-    wary = {
-        rank: replace(its, kind="copy") if its.continuity.unproven else its for rank, its in folders.items()
-    }
-    return (
-        (in_doubt or map.restored or any(_may_have_forgotten(its, wary) for its in view.era.voters))
-        and any(its.continuity.jump for its in folders.values())
-        and FolderAtStart() not in folders.values()
+    unproven = {rank: replace(its, kind="copy") for rank, its in folders.items() if its.continuity.unproven}
+    is_wary = len(unproven) > 1 or any(
+        _may_have_forgotten(its, folders | unproven) for its in view.era.voters
     )
+    return (in_doubt or map.restored or is_wary) and _all_have_just_started(folders.values())
 
 
 def _with_a_jump(map: Map, folders: Collection[FolderAtStart]) -> Map:

@@ -57,7 +57,7 @@ def take_inventory(home: RunFolder, config: HostConfig, known: Map, stored: Map)
         for stamp in _stamps(folder, noted):
             found.lineage = stamp if stamp.includes(found.lineage) else found.lineage
     if config.machines[1:] and found.lineage == known.lineage and known.lineage.length:
-        _add_what_others_must_know(found, home, known)
+        _add_what_others_must_know(found, home, known, config.rank)
     if config.machines[1:] and not found.lineage.length and (found.ends or has_old_files(home.path)):
         found.old = _convert(home, config)
     is_used = bool(stored.lineage.length or found.ends)
@@ -75,6 +75,7 @@ def _continuity(
     everywhere = dict.fromkeys(folders, tuple(range(len(config.scenario.nodes))))
     own = {s.number: s.nodes for s in known.shards if s.rank == config.rank} if known.shards else everywhere
     unproven = any(is_unproven(folders[n], [*nodes], witness) for n, nodes in own.items() if n in folders)
+    unproven |= found.continuity.unproven  # by its copies
     marks = [HighWaterMark(folder.path).time for folder in folders.values()]
     used = [*found.confirmed.values(), *(time for ends in found.ends.values() for time in ends.values())]
     jump = next_jump(run, last_jump, unproven or found.kind == "copy")
@@ -108,15 +109,18 @@ def _kind(home: Path, folders: Collection[RunFolder], known: Map, rank: int, is_
     return "sound" if is_original or rank in known.ranks else "unproven"
 
 
-def _add_what_others_must_know(found: Inventory, home: RunFolder, known: Map) -> None:
+def _add_what_others_must_know(found: Inventory, home: RunFolder, known: Map, rank: int) -> None:
     """A serving node's times were reserved on the holders, and a write that another has followed was confirmed."""
     for shard in known.shards:
         if shard.served == shard.epoch:
             found.acted |= found.ends.get(shard.number, {})
-    for site, copy in Held(home.path).load().items():
+    copies, mark = Held(home.path).load(), 0
+    for site, copy in copies.items():
         if copy.stamp.epoch and known.lineage.has(copy.stamp.tip):
             found.confirmed[site] = max(copy.writes[-1].before[1], found.confirmed.get(site, -1))
-            found.continuity = Continuity(unused=max(found.continuity.unused, copy.stamp.mark))
+            mark = max(mark, copy.stamp.mark)
+    noted = Witness(known.history, known.lineage.last_jump, rank, of_copies=True).times([*copies])
+    found.continuity = Continuity(any(copies[site].writes[-1].time < noted[site] for site in noted), mark)
 
 
 def _stamps(folder: RunFolder, noted: Lineage | None) -> Iterator[Lineage]:
