@@ -17,7 +17,7 @@ Each exchange lowers a number that cannot go below zero, so nothing goes back an
 | Who founds the council? | Still the first five lines. | A host with an empty folder must work out the same first voters as every earlier release did. The leader then needs one to four exchanges, which are over before the nodes have started. |
 | How many vote? | The most, up to five, of which no zone has half. | With zones of three, one and one machines, five voters cannot outlive the large zone. Three can, though they no longer outlive any two machines. Whoever names zones has said which loss is the likely one. |
 | And with no zones? | Lines within a third of the file count as one zone. | Five or fewer machines are placed as before. |
-| What if the only machine of a zone does not answer its owner? | The owner takes another holder, and tries again after 15 s, 30 s and so on. | A zone that outranked silence would stop that shard's writes for good. The pause ends when the council has lost the machine and has it back. |
+| What if the only machine of a zone does not answer its owner? | The owner takes another holder, and tries again after 15 s, 30 s and so on. | A zone that outranked silence would stop that shard's writes for good. The pause ends when the council has lost the machine and has it back. [A trial has since replaced this](bugs/a-hiccup-moved-all-copies-into-one-zone.md). |
 
 `cluster/tolerance.py` works out what can be lost from the same map. It counts only whole copies, although the model shows that an heir can often splice partial ones.
 

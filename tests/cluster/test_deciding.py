@@ -252,3 +252,8 @@ def test_no_machine_rests_if_all_copies_of_a_checkpoint_would_then_be_in_one_zon
     assert 1 not in after(saved_on(4), move=slow, **zones("ABAB")).ranks
     assert 1 in after(saved_on(4), move=slow, **zones("ABAA")).ranks
     assert after(first_map(16), given={14: 0.5, 15: 0.6}, **zones("A" * 14 + "BC")).ranks == [*range(14), 15]
+
+
+@pytest.mark.xfail(reason="no machine passes a parcel on for another", raises=AssertionError, strict=True)
+def test_a_run_goes_on_though_two_last_holders_cannot_call_each_other():
+    assert after(saved_on(5), [0, 3, 4], misses={3: (0,)}).phase == "running"
