@@ -3,6 +3,7 @@
 import re
 import shlex
 import shutil
+from base64 import b64decode
 from pathlib import Path
 
 import numpy as np
@@ -21,8 +22,9 @@ from swapchain.formats import records
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import FaultEvent, RunFolder, merged_faults
 from swapchain.formats.scenario_model import Fault
-from swapchain.report import pair_text, select_pairs
+from swapchain.report import comparison, pair_text, select_pairs
 from swapchain.report.fault_intervals import fault_intervals
+from swapchain.report.page_writer import PageWriter
 
 
 @pytest.fixture(scope="module")
@@ -278,7 +280,7 @@ def test_a_count_that_a_lost_trace_changes_is_marked_where_it_stands(view, sched
     def pieces(report):
         """The text of each element that has no other block within it."""
         script = "all => all.filter(e => !e.querySelector('div, p, details, b, svg')).map(e => e.textContent)"
-        of_whole_traces = "figure *, .route, #map tr:not(.note) *"
+        of_whole_traces = "figure *, #map tr:not(.note) *"
         parts = f"section:not(#verdict, #pairs, #settings) :is(td, p, div, b):not({of_whole_traces})"
         texts = view(report).eval_on_selector_all(f"{parts}, #verdict .warning", script)
         return {each for text in texts for each in re.split(r"(?<=[.;]) ", " ".join(text.split()))}
@@ -304,6 +306,41 @@ def test_a_comparison_says_beside_the_waits_that_they_leave_clients_out(view):
         assert f"{starved} of 300 clients got nothing" in text
 
 
+def test_a_comparison_says_wherever_it_shows_waits_that_a_rate_was_refused(view):
+    demand = pl.DataFrame({"src": "aspen", "dst": ["beech", "fern"], "rate_per_s": 100})
+    asks = demand, demand.with_columns(min_fidelity=pl.Series([0.5, 0.9999]))
+    runs = [swapchain.simulate("demo", SHORT | {"load.demand": each}) for each in asks]
+    asked = runs[1].requests.filter(pl.col("submitted_ms").is_between(*runs[1].window_ms))
+    said = f"{(asked['outcome'] == 'refused').mean():.0%} of requests were refused"
+    page = view(swapchain.compare(runs))
+    rows = {row[0]: row[1:] for row in cells(page, "#figures table")}
+    for title in ("Mean wait", "Median wait", "p99 wait", "Mean true fidelity"):
+        assert ["refused" in each for each in rows[title]] == [False, True] and said in rows[title][1]
+    assert list(rows["Starved clients"]) == ["no clients"] * 2
+    for section in ("#waits", "#time", "#hops"):
+        assert said in page.inner_text(f"{section} .warning") and said in page.text_content(
+            f"{section} .wide"
+        )
+
+
+def test_each_run_of_a_comparison_has_its_own_colour_which_its_arrowheads_share():
+    table = pl.DataFrame({"run": 1, "percent": range(1, 101), "wait_ms": 50.0, "at_least": True})
+    series = [comparison.Series("one", "#010203", "solid", "o")]
+    curve, arrowheads = comparison._waits(table, series, 400).axes[0].lines
+    assert arrowheads.get_color() == curve.get_color() and len(arrowheads.get_xdata()) == 10
+
+
+def test_a_pages_csv_keeps_the_digits_of_a_small_figure():
+    table = pl.DataFrame({"rate": [1.44e-8, 1234567.1234567, 0.1 + 0.2, 0.0]})
+    url = PageWriter(Path("page.html")).csv("rates", table).url
+    assert pl.read_csv(b64decode(url.partition(",")[2]))["rate"].to_list() == [
+        1.44e-8,
+        1234567.123457,
+        0.3,
+        0.0,
+    ]
+
+
 def test_a_comparison_prints_all_its_runs_on_a_wide_page(view):
     runs = [swapchain.simulate("line8", SHORT | {"seed": seed}) for seed in range(9)]
     page = view(swapchain.compare(runs))
@@ -313,3 +350,8 @@ def test_a_comparison_prints_all_its_runs_on_a_wide_page(view):
         0,
         0,
     ]
+    # A browser repeats a table's head on each sheet.
+    swatches = page.eval_on_selector_all(
+        "#figures thead .swatch", "all => all.map(e => e.style.borderTopColor)"
+    )
+    assert len(set(swatches)) == len(runs)

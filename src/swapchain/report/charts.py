@@ -1,7 +1,7 @@
 """Draws one run's charts: over time, and by the length of the route."""
 
 from collections.abc import Iterable, Sequence
-from typing import Final
+from typing import Any, Final
 
 import numpy as np
 import polars as pl
@@ -74,12 +74,15 @@ def steps(axes: Axes, table: pl.DataFrame, column: str, colour: str, dashes: str
     return axes.plot(times, np.repeat(table[column].to_numpy(), 2), color=colour, ls=dashes, lw=1)[0]
 
 
-def mark_at_least(axes: Axes, table: pl.DataFrame, x: pl.Expr, *waits: str) -> list[tuple[Artist, str]]:
-    """An arrowhead on each wait that is only a lower bound. Returns its entry in the key, if there is one."""
+def mark_at_least(
+    axes: Axes, table: pl.DataFrame, x: pl.Expr, *waits: str, colour: str = RED
+) -> list[tuple[Artist, str]]:
+    """An arrowhead under the curves, at each wait that is only a lower bound. Returns any entry for the key."""
     points = pl.concat(table.filter(f"{wait}_at_least").select(x=x, y=f"{wait}_ms") for wait in waits)
     if points.is_empty():
         return []
-    return [(axes.plot(*points, ls="", marker=CARETUPBASE, ms=3.5, color=RED, clip_on=False)[0], AT_LEAST)]
+    style: dict[str, Any] = {"marker": CARETUPBASE, "ms": 5.5, "mew": 0, "alpha": 0.6, "zorder": 1.5}
+    return [(axes.plot(*points, ls="", color=colour, clip_on=False, **style)[0], AT_LEAST)]
 
 
 def from_zero(axes: Axes) -> None:

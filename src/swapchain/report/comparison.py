@@ -5,18 +5,20 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import count, cycle, product
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import polars as pl
 from matplotlib.figure import Figure
 from matplotlib.lines import Line2D
-from matplotlib.markers import CARETRIGHTBASE
+from matplotlib.markers import CARETRIGHTBASE, CARETUPBASE
 
 from swapchain.errors import BadInput
+from swapchain.figure_text import share_text
 from swapchain.report import charts
 from swapchain.report.chart_tables import hops_table, time_table, waits_table
 from swapchain.report.differences import differences
-from swapchain.report.figures import BLUE, GREEN, INK, ORANGE, PURPLE, RED, SKY
+from swapchain.report.figures import BLUE, GREEN, GREY, INK, ORANGE, PURPLE, RED, SKY
+from swapchain.report.frames import OUTCOME_NAMES
 from swapchain.report.grades import GRADES_NOTE, confirmed_share, grade_changes, grade_text
 from swapchain.report.netmap import busiest
 from swapchain.report.notebook import Written
@@ -25,9 +27,22 @@ from swapchain.report.panels import Key, arrange, new_panels
 from swapchain.report.results import RunResults
 from swapchain.report.worst_served import worst_pair
 
-_COLOURS: Final = (BLUE, ORANGE, GREEN, RED, PURPLE, SKY, INK)
-_DASHES: Final = ("-", "--", ":", "-.")
-_MARKERS: Final = "osD^vP"
+_COLOURS: Final = (
+    BLUE,
+    ORANGE,
+    GREEN,
+    PURPLE,
+    INK,
+    SKY,
+    RED,
+    "#999933",
+    "#882255",
+    "#332288",
+    GREY,
+    "#8c510a",
+)
+_DASHES: Final = ("solid", "dashed", "dotted")  # Matplotlib and CSS have the same names
+_MARKERS: Final = "osDvPX"
 _MOST_IN_KEY: Final = 2  # settings; with more, a key names the folders
 
 
@@ -61,6 +76,8 @@ def compare(
             label if share is None else f"{label} ({grade})"
             for label, share, grade in zip(labels, shares, grades, strict=True)
         ]
+    unserved = [_unserved(run) for run in results]
+    labels = [f"{label} ({text})" if text else label for label, text in zip(labels, unserved, strict=True)]
     styles = zip(labels, cycle(product(_DASHES, _COLOURS)), cycle(_MARKERS))
     series = [Series(label, colour, dashes, marker) for label, (dashes, colour), marker in styles]
 
@@ -94,15 +111,21 @@ def compare(
         charts=drawn,
         busiest=busiest,
         worst_pair=worst_pair,
-        starved_text=_starved_text,
+        unserved=unserved,
         figures=page.csv("figures", of_each(_figures)),
     )
     return Written.at(written)
 
 
-def _starved_text(run: RunResults) -> str:
-    starved = run.marked("starved_clients", f"{run.summary.starved_clients:,}")
-    return f"{starved} of {sum(row.clients for row in run.scenario.demand):,} clients got nothing"
+def _unserved(run: RunResults) -> str:
+    """Whom its waits and fidelities leave out. Demand that is a rate or a trace has no clients that could starve."""
+    if starved := run.summary.starved_clients:
+        clients = sum(row.clients for row in run.scenario.demand)
+        return f"{run.marked('starved_clients', f'{starved:,}')} of {clients:,} clients got nothing"
+    asked, refused = pl.col("count").filter("inside"), pl.col("outcome") == OUTCOME_NAMES.index("refused")
+    if share := run.tally.select((asked * refused.filter("inside")).sum() / asked.sum()).fill_nan(0).item():
+        return f"{run.marked('waits', share_text(share))} of requests were refused"
+    return ""
 
 
 def _folder_names(runs: Sequence[RunResults]) -> list[str]:
@@ -172,19 +195,22 @@ def _key(series: Sequence[Series], markers: bool = False) -> Key:
     ]
 
 
+def _arrowhead(at_least: pl.Series, marker: Any) -> Key:
+    """Each run's have its own colour."""
+    return [(Line2D([], [], ls="", marker=marker, ms=4, color=GREY), charts.AT_LEAST)] * at_least.any()
+
+
 def _waits(table: pl.DataFrame, series: Sequence[Series], width: float) -> Figure:
     (axes,) = new_panels(width, "requests that waited less")
     for number, each in enumerate(series, 1):
         rows = table.filter(run=number)
         axes.plot(rows["wait_ms"], rows["percent"], color=each.colour, ls=each.dashes, lw=1.2)
+        cut_short = rows.filter("at_least").gather_every(10)  # all later waits are such too
+        axes.plot(*cut_short["wait_ms", "percent"], ls="", marker=CARETRIGHTBASE, ms=4, color=each.colour)
     axes.set(xlabel="wait, ms", xlim=(0, max(axes.get_xlim()[1], 1)), ylim=(0, 102))
     axes.set_yticks(range(0, 101, 25))
     axes.yaxis.set_major_formatter("{x:g}%")
-    cut_short = table.filter("at_least")
-    marks = axes.plot(
-        cut_short["wait_ms"], cut_short["percent"], ls="", marker=CARETRIGHTBASE, ms=3, color=RED
-    )
-    key = [*_key(series), *[(marks[0], charts.AT_LEAST)] * bool(cut_short.height)]
+    key = [*_key(series), *_arrowhead(table["at_least"], CARETRIGHTBASE)]
     return arrange([axes], 1.3 * charts.PANEL_HEIGHT, key)
 
 
@@ -195,7 +221,11 @@ def _over_time(table: pl.DataFrame, series: Sequence[Series], width: float) -> F
             charts.steps(axes, table.filter(run=number), column, each.colour, each.dashes)
         axes.set(xlim=(0, table["to_ms"].max()))
         charts.from_zero(axes)
-    marks = charts.mark_at_least(panels[1], table, charts.MIDDLE, "wait_p99")
+    for number, each in enumerate(series, 1):
+        charts.mark_at_least(
+            panels[1], table.filter(run=number), charts.MIDDLE, "wait_p99", colour=each.colour
+        )
+    marks = _arrowhead(table["wait_p99_at_least"], CARETUPBASE)
     return arrange(panels, charts.PANEL_HEIGHT, [*_key(series), *marks])
 
 
@@ -207,5 +237,9 @@ def _by_hops(table: pl.DataFrame, series: Sequence[Series], width: float) -> Fig
             axes.plot(hops, values, color=each.colour, ls=each.dashes, marker=each.marker, ms=3.5, lw=1)
     charts.from_zero(panels[0])
     charts.from_zero(panels[1])
-    key = [*_key(series, markers=True), *charts.mark_at_least(panels[1], table, pl.col("hops"), "wait_p50")]
+    for number, each in enumerate(series, 1):
+        charts.mark_at_least(
+            panels[1], table.filter(run=number), pl.col("hops"), "wait_p50", colour=each.colour
+        )
+    key = [*_key(series, markers=True), *_arrowhead(table["wait_p50_at_least"], CARETUPBASE)]
     return arrange(panels, charts.PANEL_HEIGHT, key)

@@ -85,7 +85,9 @@ class PageWriter:
 
     def csv(self, name: str, table: pl.DataFrame) -> Download:
         file = f"{self._prefix}{name}.csv"
-        text = as_csv(table.with_columns(pl.col(pl.Float64).round(6)))
+        figures = pl.col(pl.Float64)
+        rounded = pl.when(figures.abs() < 1).then(figures.round_sig_figs(6)).otherwise(figures.round(6))
+        text = as_csv(table.with_columns(rounded))
         if self._format:
             self._folder.mkdir(parents=True, exist_ok=True)
             (self._folder / file).write_bytes(text)
