@@ -21,6 +21,18 @@ def near(share, expected, count):
     return abs(share - expected) < 5 * sqrt(expected * (1 - expected) / count)
 
 
+def test_the_manuals_first_programs_run_on_the_cluster_that_it_starts(cluster, examples):
+    pages = [(examples.parent / "docs" / name).read_text() for name in ("clients.md", "programs.md")]
+    cluster.up(*re.search(r"^swapchain up (.*)", pages[0], re.MULTILINE)[1].replace("--out lab", "").split())
+    printed = []
+    for page in pages:
+        code = re.search(r"```python\n(.*?)```", page, re.DOTALL)[1].replace('"lab"', repr(str(cluster.out)))
+        out, errors = (program := cluster.attach(sys.executable, "-c", code)).communicate(timeout=600)
+        assert program.returncode == 0, errors
+        printed += out.splitlines()
+    assert len(printed) == 10
+
+
 def test_bbm92_over_twelve_hops_has_the_error_rate_of_the_audited_fidelity(cluster, examples):
     cluster.up("skew12", "--speed", "auto")
     outputs = run_both(cluster, examples / "bbm92.py", "west", "east", 1000)
