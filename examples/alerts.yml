@@ -22,7 +22,9 @@ groups:
         annotations:
           summary: "{{ $value }} nodes are not up, and no injected fault explains that."
       - alert: SwapchainTimeStandsStill
-        expr: changes(swapchain_simulated_time_seconds[2m]) == 0 and swapchain_simulated_time_seconds offset 2m
+        expr: >
+          changes(swapchain_simulated_time_seconds[2m]) == 0
+          and swapchain_simulated_time_seconds and swapchain_simulated_time_seconds offset 2m
         annotations:
           summary: Simulated time stands still. swapchain status says what it waits for.
       - alert: SwapchainCopiesNotWhole

@@ -37,3 +37,12 @@ tests:
       - {series: 'swapchain_requests_total{site="s", outcome="expired"}', values: 0+10x20}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 15m, exp_samples: [{labels: "{}", value: 10}]}
+  - name: a server that has gone says nothing of time
+    interval: 1m
+    input_series:
+      - {series: 'swapchain_simulated_time_seconds{instance="gone"}', values: 0+1x5 stale}
+      - {series: 'swapchain_simulated_time_seconds{instance="still"}', values: 0 1x20}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 7m
+        exp_samples: [{labels: 'ALERTS{alertname="SwapchainTimeStandsStill", alertstate="firing", instance="still"}', value: 1}]

@@ -36,6 +36,20 @@ def test_the_count_outlasts_a_drain_a_restore_and_a_wipe(lab: Lab):
     assert counts_all()["delivered"] == stop(lab, folder)["delivered"] == 8
 
 
+def test_the_count_outlasts_a_new_start_at_which_no_site_can_reach_its_peer(lab: Lab):
+    lab.up()
+    lab.ask(3, pairs=100)  # so that the ledger's summary lacks the last
+    lab.wait_for(lambda status: status["delivered"] == 3, "all count")
+    lab.do("fault", lab.out, "partition", "a")
+    lab.do("restart", lab.out)
+    for _ in range(2):
+        later = lab.wait_for(lambda _: True, "it answers")["time_ms"] + 100
+        assert (
+            lab.wait_for(lambda status, later=later: status["time_ms"] > later, "time passes")["delivered"]
+            == 3
+        )
+
+
 def test_a_site_that_two_machines_answer_for_counts_once():
     statuses = {
         rank: HostStatus("running", 0, 1.0, 1, 1, 0, 0, since_start, 0.0, ever_delivered={0: ever})

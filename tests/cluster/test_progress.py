@@ -1,8 +1,11 @@
 """The progress line that a launcher shows for its hosts."""
 
+from msgspec.structs import replace
+
 from swapchain.cli import progress
 from swapchain.cluster.config import Machine
 from swapchain.cluster.control.api import HostStatus
+from swapchain.cluster.learnt import Learnt
 from swapchain.monitor.overview import overview
 from swapchain.scenario.load import load_scenario
 
@@ -19,6 +22,17 @@ def test_a_drains_progress_line_says_what_it_waits_for(monkeypatch, capsys):
     first, second = capsys.readouterr().err.splitlines()
     assert first.endswith("; draining, waiting for open requests or chains at aspen")
     assert second.endswith("; draining, waiting for other machines")
+
+
+def test_it_has_the_whole_runs_time_and_count_though_a_spare_answers_first(monkeypatch, capsys):
+    monkeypatch.setattr(progress, "_EVERY_IN_A_LOG", 0.0)
+    spare = HostStatus("draining", *[0] * 8, learnt=Learnt(delivered={0: 400, 1: 90}))
+    with progress.ProgressLine(None) as line:
+        for heard in ({0: 500, 1: 100}, {0: 500}):
+            line.show_hosts([spare, replace(draining(""), ever_delivered=heard)])
+    whole, partial = capsys.readouterr().err.splitlines()
+    assert whole.startswith("2.00 s simulated, 600 delivered")
+    assert partial.startswith("2.00 s simulated, at least 590 delivered")
 
 
 def test_a_host_that_joins_does_not_set_the_clusters_phase():

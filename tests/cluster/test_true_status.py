@@ -1,9 +1,12 @@
 """What `status`, `fault`, the metrics and the live page make of the shards' own answers."""
 
+from pathlib import Path
 from threading import RLock
+from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 import pytest
+from msgspec.structs import replace
 
 from swapchain.cluster import counter_layout
 from swapchain.cluster.config import Machine
@@ -16,7 +19,7 @@ from swapchain.cluster.shard import control_server
 from swapchain.cluster.shard.faults.live_faults import LiveFaults
 from swapchain.errors import RunFailed
 from swapchain.formats.scenario_model import Fault
-from swapchain.monitor import page
+from swapchain.monitor import page, readings
 from swapchain.monitor.metrics import _of_the_cluster
 from swapchain.monitor.overview import describe, overview, problems
 from swapchain.monitor.readings import Reading, SiteCounts
@@ -37,7 +40,7 @@ def shard(monkeypatch):
         context.slot.return_value = memoryview(bytes(8 * counter_layout.SLOT)).cast("q")
         context.hold_budgets.warnings.return_value = slow_clients
         part = MagicMock(healed=-1, alive={})
-        part.state.phase, part.state.origin = phase, origin
+        part.state.phase, part.state.origin, part.state.room_warning = phase, origin, ""
         part.reached.return_value, part.speed.return_value, part.rate.return_value = 200_000, 1.0, 0.0
         part.waiting_for.return_value, part.taken_hold.return_value = "", [0] * (phase == "running")
         part.in_force.return_value, part.total.return_value = {0: fault}, 0
@@ -99,6 +102,65 @@ def test_what_a_stuck_shard_has_delivered_is_unknown(shard):
     assert "Delivered an unknown number of requests" in state["lines"] and "time_s" not in state
     assert "swapchain_delivered_requests" not in gauges(seen)
     assert "counting only the nodes that answer" in " ".join(describe(view(shard())))
+
+
+def test_a_machine_gives_the_open_waits_of_all_its_shards():
+    shards = [HostStatus("running", *[0] * 8, open_for={site: 7 + site}) for site in (0, 1)]
+    assert machine(*shards).open_for == {0: 7, 1: 8}
+
+
+def test_no_rate_is_given_for_simulated_time_that_stands_still(shard):
+    seen = view(replace(shard(), speed=0.0, delivered_per_wall_s=30.0))
+    assert "lately 30 per wall second, counting" in " ".join(describe(seen))
+
+
+@pytest.fixture
+def hosts(monkeypatch):
+    """Two machines for a `Reader`. One that has no status is silent, and the clock shows how long it was waited for."""
+    hosts = SimpleNamespace(now=0.0, statuses={})
+    info = MagicMock(machines=(Machine("a", 1), Machine("b", 1)))
+
+    def ask(control, rank, request, kind, timeout):
+        if rank in hosts.statuses:
+            return hosts.statuses[rank]
+        hosts.now += timeout
+        raise TimeoutError
+
+    monkeypatch.setattr(
+        ControlClient, "__init__", lambda self, _: vars(self).update(info=info, _wrong_key=False)
+    )
+    monkeypatch.setattr(ControlClient, "ask", ask)
+    monkeypatch.setattr(readings, "RunFolder", lambda _: MagicMock(scenario=lambda: load_scenario("demo")))
+    for module in readings, page:
+        monkeypatch.setattr(module, "monotonic", lambda: hosts.now)
+    hosts.reader = readings.Reader(Path("lab"))
+    return hosts
+
+
+def test_a_reading_is_as_old_as_its_question_and_a_silent_machine_ages_only_the_first(hosts, shard):
+    hosts.statuses[0], ages = machine(shard()), []
+    for pause in (1, 1, 1, 60):
+        hosts.now += pause
+        ages.append(page.state(hosts.reader.read())["age_s"])
+    assert ages == [5, 0.5, 0.5, 5]
+
+
+def test_the_watched_count_does_not_fall_while_an_heir_catches_up(hosts):
+    counts = []
+    for count in (12, 10, 13):
+        hosts.now += 1
+        hosts.statuses[0] = HostStatus("running", *[0] * 8, ever_delivered={0: count})
+        counts.append(hosts.reader.read().view.delivered)
+    assert counts == [12, 12, 13]
+
+
+def test_a_count_that_lacks_a_sites_answer_is_a_lower_bound_and_no_metric(shard):
+    sites = [number for number, node in enumerate(load_scenario("demo").nodes) if node.endpoint]
+    learnt = Learnt(delivered=dict.fromkeys(sites, 10))
+    for heard, text in ((sites, f"{11 * len(sites)}"), (sites[1:], f"at least {11 * len(sites) - 1}")):
+        seen = view(replace(shard(), ever_delivered=dict.fromkeys(heard, 11), learnt=learnt))
+        assert f"Delivered {text} requests" in " ".join(describe(seen))
+        assert ("swapchain_delivered_requests" in gauges(seen)) == (heard == sites)
 
 
 def test_the_live_page_shows_refusals(shard):

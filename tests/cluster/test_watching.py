@@ -58,7 +58,7 @@ def watch(rig, *arguments, address="0"):
 def test_the_tally_has_room_for_every_outcome_and_reason():
     assert (
         tally.BY_OUTCOME + len(OUTCOMES) <= tally.BY_WAIT
-        and tally.BY_REFUSAL + len(tally.REFUSALS) <= tally._IN_LEDGERS
+        and tally.BY_REFUSAL + len(tally.REFUSALS) <= tally._OWN_PAIRS
     )
 
 
@@ -200,19 +200,21 @@ def test_the_page_shows_no_old_figure_as_live(browser):  # noqa: F811
             waits[3] = delivered = 100 * cluster["time_s"]
             sites = [["west", delivered, 0.007 * delivered, *waits]]
             state = {"lines": ["runs"], "nodes": [], "cut": [], "sites": sites, "longest_open_s": 12.5}
-            route.fulfill(json=state | {"time_s": cluster["time_s"]})
+            route.fulfill(json=state | {"time_s": cluster["time_s"], "age_s": cluster["age_s"]})
 
     def expect_figures(*texts):
         expect(page.locator(".latest")).to_have_text(list(texts), timeout=1000 * HANG_TIMEOUT)
 
     types, html = {"": "text/html", "live.js": "text/javascript"}, live_page(swapchain.load("line8"), "one")
-    cluster = {"answers": True, "time_s": 0, "step_s": 1}
+    cluster = {"answers": True, "time_s": 0, "step_s": 1, "age_s": 0}
     (page := browser.new_page()).route("**/*", serve)
     page.clock.install()
     page.goto("http://127.0.0.1/", timeout=1000 * HANG_TIMEOUT)
     for cluster["step_s"] in (1, 0, 1):
         expect_figures(*("100", "7", "8", "12,500") if cluster["step_s"] else "\N{EN DASH}" * 4)
     expect(page.locator("#still")).to_be_hidden()
+    for cluster["age_s"] in (5, 0):  # as when a silent machine was waited for
+        expect_figures(*["unknown"] * 4 if cluster["age_s"] else ("100", "7", "8", "12,500"))
     cluster["answers"] = False
     page.clock.run_for(4000)
     expect_figures(*["unknown"] * 4)

@@ -9,6 +9,7 @@ from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 
 from swapchain.cli.console import plain_console
 from swapchain.files.presence import exists
+from swapchain.monitor import totals
 from swapchain.monitor.waiting import waiting_for
 
 if TYPE_CHECKING:
@@ -48,8 +49,8 @@ class ProgressLine:
         for warning in {status.room_warning for status in statuses} - self._warned:
             self._warned.add(warning)
             self._console.print(warning, soft_wrap=True)
-        first = min(statuses, key=lambda status: status.phase in ("gathering", "starting", "ready"))
-        text = f"{sum(status.delivered for status in statuses):,} delivered"
+        first, (count, is_partial) = totals.foremost(statuses), totals.delivered(statuses)
+        text = f"{'at least ' * is_partial}{count:,} delivered"
         if first.phase in ("running", "draining"):
             late = sum(status.late for status in statuses) / max(
                 sum(status.messages for status in statuses), 1

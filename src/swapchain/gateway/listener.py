@@ -21,6 +21,7 @@ from swapchain.gateway.replay import ReplayPositions, replay_ledger
 from swapchain.gateway.requests import RequestHandler
 from swapchain.gateway.shown_pairs import ShownPairs
 from swapchain.protocol.applications import Pair
+from swapchain.protocol.identities import is_made_by, stamp_of
 from swapchain.protocol.ledger.replay import fits
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.runtime.node_runtime import NodeRuntime
@@ -46,7 +47,11 @@ class SiteListener:
         )
         self._agenda, self._numbering, self._publisher, self._ledgers = agenda, numbering, publisher, ledgers
         self._handler, self._mail, self._pairs, self._reception = handler, mail, pairs, reception
-        self._positions = when_it_works(lambda: ReplayPositions(trace.with_suffix(".told"), len(self._names)))
+        told, nodes = trace.with_suffix(".told"), len(self._names)
+        self._positions = when_it_works(
+            lambda: ReplayPositions(told, 2 * nodes)
+        )  # the pairs, and then the ends
+        self._missed: list[tuple[int, int]] = []  # in a replay, the requests that no incarnation has counted
         self._shown = when_it_works(lambda: ShownPairs(trace.with_suffix(".shown"), endpoint, notes))
         notes.riders = self._riders
 
@@ -99,6 +104,17 @@ class SiteListener:
         self._reach(peer)
         self._publisher.ended(request, outcome, reason)
         self._handler.on_ended(peer, request)
+        if is_made_by(request, self._me, len(self._names)):
+            self._note_end(peer, request, outcome)
+
+    def _note_end(self, peer: int, request: int, outcome: int) -> None:
+        """For the metrics. Those that a replay tells after the last one noted have ended while the site was down."""
+        if peer not in self._ledgers.not_replayed:
+            self._positions.set(len(self._names) + peer, request)
+        elif request == self._positions.get(len(self._names) + peer):
+            self._missed.clear()
+        else:
+            self._missed.append((request, outcome))
 
     def _reach(self, peer: int) -> None:
         """A replay says for itself where it is."""
@@ -144,6 +160,10 @@ class SiteListener:
             if mark.summary.lengths < start.lengths:  # the index was behind, and need not be built again
                 peer_state.owe_summary()
         self._ledgers.on_replayed(peer)
+        for request, outcome in self._missed:
+            self._site.tally.add_missed_outcome(outcome, now - stamp_of(request))
+            self._note_end(peer, request, outcome)
+        self._missed.clear()
         self._shown.on_replayed(peer)
         self._mail.on_reconciled(now)
         for connection in self._reception.subscriptions:

@@ -46,7 +46,11 @@ def _of_the_cluster(view: Overview) -> Iterator[Metric]:
     for name, text, value in (
         ("simulated_time_seconds", "The cluster's clock.", view.time_ms / 1000),
         ("speed_ratio", "Simulated seconds per wall second.", view.speed),
-        ("delivered_requests", "In the whole run, at the sites of the machines that answer.", view.delivered),
+        (
+            "delivered_requests",
+            "In the whole run. It is left out while some site is not heard.",
+            view.delivered,
+        ),
         ("nodes", "In the scenario, whether or not their machines answer.", view.nodes_in_all),
         ("nodes_faulted", "Kept from running by an injected fault.", faulted),
         (
@@ -66,7 +70,7 @@ def _of_the_cluster(view: Overview) -> Iterator[Metric]:
             len(view.warnings + view.disk_errors) - len(view.client_warnings),
         ),
     ):
-        is_known = bool(view.nodes) or name != "delivered_requests"
+        is_known = name != "delivered_requests" or not view.delivered_is_partial
         yield _gauge(name, text, "", [([], value)] * is_known)
 
 

@@ -9,10 +9,10 @@ from msgspec import Struct
 
 from swapchain.cluster.config import Machine
 from swapchain.cluster.control.api import HostStatus
-from swapchain.cluster.control.census import STARTING
 from swapchain.cluster.learnt import Learnt
 from swapchain.cluster.tolerance import Tolerance, tolerance
 from swapchain.formats.scenario_model import Scenario
+from swapchain.monitor import totals
 from swapchain.monitor.waiting import waiting_for
 from swapchain.protocol.identities import LAST_TIME
 from swapchain.scenario.faults import fault_table
@@ -38,7 +38,7 @@ class Overview(Struct):
     phase: str
     time_ms: float
     speed: float
-    delivered: int  # in the whole run, at the sites of the machines that answered
+    delivered: int  # in the whole run
     delivered_since_start: int  # of the shard that each site is in now
     delivered_per_wall_s: float
     late_share: float
@@ -59,6 +59,7 @@ class Overview(Struct):
     armed: dict[int, list[str]] = {}  # by fault, the nodes at which it still waits for its moment
     zones: dict[str, str] = {}  # of each machine that has one
     can_lose: Tolerance = Tolerance()
+    delivered_is_partial: bool = False  # it has the last known count of a site whose machine did not answer
 
 
 def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[int, HostStatus]) -> Overview:
@@ -71,8 +72,8 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
             view.state = "paused" if number in status.paused else "down" if pid is None else "up"
             view.faulted = number in held
             nodes[node.name] = view
-    foremost = max(shares, key=lambda status: (status.nodes > 0, status.phase not in STARTING, status.now))
-    since_start = sum(status.delivered for status in shares)
+    foremost, (delivered, _) = totals.foremost(shares), totals.delivered(shares)
+    heard = {site for status in shares for site in status.ever_delivered}
     of_clients = [warning for status in shares for warning in status.client_warnings]
     learnt, armed = learnt_by(shares), defaultdict[int, list[str]](list)
     for fault, its in (each for status in shares for each in status.armed.items()):
@@ -82,8 +83,8 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
         foremost.phase,
         foremost.now / 1000,
         foremost.speed,
-        max(_ever_delivered(shares), since_start),
-        since_start,
+        delivered,
+        sum(status.delivered for status in shares),
         sum(status.delivered_per_wall_s for status in shares),
         sum(status.late for status in shares) / max(sum(status.messages for status in shares), 1),
         {str(m): _phase(statuses.get(rank)) for rank, m in enumerate(machines) if not m.drained},
@@ -105,6 +106,7 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
         losses=learnt.unacknowledged(),
         acknowledged=[loss for loss in learnt.losses if loss not in learnt.unacknowledged()],
         armed=dict(armed),
+        delivered_is_partial=len(heard) < sum(node.endpoint for node in scenario.nodes),
         zones={str(machine): machine.zone for machine in machines if machine.zone and not machine.drained},
         can_lose=tolerance(
             {rank: its.stake for rank, its in statuses.items() if its.stake and not its.stuck}
@@ -114,11 +116,6 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
 
 def learnt_by(shares: Collection[HostStatus]) -> Learnt:
     return reduce(Learnt.merged, (status.learnt for status in shares))
-
-
-def _ever_delivered(shares: Collection[HostStatus]) -> int:
-    """A machine that was cut off may still answer for sites that have moved. The larger count holds."""
-    return sum(dict(sorted(each for status in shares for each in status.ever_delivered.items())).values())
 
 
 def _phase(status: HostStatus | None) -> str:
@@ -193,8 +190,9 @@ def describe(view: Overview) -> Iterator[str]:
         yield "Delivered an unknown number of requests"
         return
     rate, part = view.delivered_per_wall_s, ", counting only the nodes that answer" * bool(unknown)
-    rates = f"{rate:,.0f} per wall second and {rate / (view.speed or 1):,.0f} per simulated second"
-    yield f"Delivered {view.delivered:,} requests{part}; lately {rates}"
+    simulated = f" and {rate / view.speed:,.0f} per simulated second" if view.speed else ""
+    count = f"{'at least ' * view.delivered_is_partial}{view.delivered:,}"
+    yield f"Delivered {count} requests; lately {rate:,.0f} per wall second{simulated}{part}"
     yield f"Late      {view.late_share:.2%} of messages"
     relays = [
         (node.memories_in_use / node.memories, name) for name, node in view.nodes.items() if not node.endpoint

@@ -2,6 +2,7 @@
 
 import re
 from collections import Counter
+from time import monotonic
 from typing import Any, Final
 
 import numpy as np
@@ -52,6 +53,7 @@ def state(reading: Reading) -> dict[str, Any]:
         return {"lines": list(describe(view))}
     return {
         "lines": [*describe(view), _refusals(reading)],
+        "age_s": monotonic() - reading.asked_at,
         "partial": len(view.nodes) < view.nodes_in_all,
         "time_s": view.time_ms / 1000,
         "nodes": [

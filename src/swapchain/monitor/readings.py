@@ -13,7 +13,11 @@ from swapchain.planning.network import Network
 from swapchain.runtime import tally
 from swapchain.runtime.faults import ActiveFaults
 
-_FRESH_FOR: Final = 0.5  # wall seconds
+# In wall seconds.
+_FRESH_FOR: Final = 0.5
+_HURRY_FOR: Final = (
+    30.0  # after a machine was waited for in vain, since that wait makes the others' answers old
+)
 WAIT_BOUNDS_S: Final = [(tally.SHORTEST_WAIT << step) / 1e6 for step in range(tally.WAITS - 1)]
 
 
@@ -30,7 +34,7 @@ class SiteCounts(NamedTuple):
 
 
 class Reading(NamedTuple):
-    taken_at: float  # on the monotonic clock
+    asked_at: float  # on the monotonic clock. No figure is older
     machines: dict[str, str]  # each one's phase, or "silent"
     view: Overview | None  # None if no host answers
     sites: dict[str, SiteCounts]
@@ -45,28 +49,38 @@ class Reader:
         self._faults = ActiveFaults(Network(self.scenario))
         self._lock = Lock()
         self._latest: Reading | None = None
+        self._fresh_until = 0.0
+        self._hurried: dict[int, float] = {}  # by rank, until when
+        self._delivered = 0
 
     def read(self) -> Reading:
         with self._lock:
-            if self._latest is None or monotonic() > self._latest.taken_at + _FRESH_FOR:
+            if self._latest is None or monotonic() > self._fresh_until:
                 self._latest = self._ask()
+                self._fresh_until = monotonic() + _FRESH_FOR
             return self._latest
 
     def _ask(self) -> Reading:
         control = ControlClient(self._path)  # machines come and go, and a new start has a new key
-        statuses, machines = control.fetch_statuses(in_detail=True), control.info.machines
+        asked_at = monotonic()
+        hurried = {rank: until for rank, until in self._hurried.items() if asked_at < until}
+        statuses, machines = control.fetch_statuses(True, hurried), control.info.machines
+        silent = {*range(len(machines))}.difference(control.answered)
+        self._hurried = {rank: hurried.get(rank, asked_at + _HURRY_FOR) for rank in silent if statuses}
         if not statuses:
-            return Reading(
-                monotonic(), {str(m): "silent" for m in machines if not m.drained}, None, {}, [], []
-            )
+            return Reading(asked_at, {str(m): "silent" for m in machines if not m.drained}, None, {}, [], [])
         view, hosts = overview(self.scenario, machines, statuses), statuses.values()
+        if (
+            control.info.options.stay_up
+        ):  # an heir learns of a lost machine's last requests only from the peers
+            view.delivered = self._delivered = max(view.delivered, self._delivered)
         cuts = [fault for host in hosts for fault in host.faults.values() if fault.do in ("cut", "partition")]
         return Reading(
-            monotonic(),
+            asked_at,
             view.machines,
             view,
             {
-                self.scenario.nodes[site].name: _counts(cells, host.open_for.get(site, 0))
+                self.scenario.nodes[site].name: _counts(cells, host.open_for[site])
                 for host in hosts
                 for site, cells in host.tallies.items()
             },

@@ -70,8 +70,8 @@ class Applications:
     def count_delivered(self, more: i64) -> None:
         """The ledgers have so many more of this site's requests as delivered, whether or not that is told again."""
 
-    def count_replayed(self, pairs: i64) -> None:
-        """Just before `caught_up`: that ledger has delivered so many pairs for this site's requests."""
+    def count_replayed(self, own_pairs: i64, all_pairs: i64) -> None:
+        """Just before `caught_up`: that ledger has delivered so many pairs for this site's requests, and in all."""
 
     def caught_up(self, now: i64, peer: i64, start: Summary) -> None:
         """After a restart: this ledger is reconciled, and was replayed from `start`. None of it is told again."""

@@ -20,7 +20,7 @@ from swapchain.protocol.packed_entry import PackedEntry, corrected
 from swapchain.runtime import tally
 from swapchain.runtime.workload import Workload
 
-_SEARCH_EVERY: Final = 50_000
+_SEARCH_EVERY: Final = 1_000_000  # microseconds at most, since a peer's request may come late
 
 
 class Listener(Protocol):
@@ -56,8 +56,11 @@ class SiteApplications(Applications):
         self._me: Final = me
         self.delivered_requests: i64 = 0  # submitted here, in this incarnation
         self.delivered_in_ledgers: i64 = 0  # in any, as far as the ledgers have been replayed
-        self._oldest: i64 = 0  # the open request that `oldest_request` last found, until it is answered
+        self._oldest: i64 = 0  # the open request that `oldest_request` last gave, until it is answered
+        self._by_age: list[int] = []  # the others that its last search found, the oldest last
+        self._still_open: set[int] = set()  # of those
         self._next_search: i64 = 0
+        self._is_retelling = False  # the listener goes through a ledger's past, which has been counted
         self._peers: Peers | None = None
         self.listener: Listener | None = None
         self.refusal_notes: dict[str, str] = {}
@@ -68,17 +71,30 @@ class SiteApplications(Applications):
         self.workload.start(runtime, endpoint)
 
     def oldest_request(self, now: i64) -> i64:
-        """The identity of the oldest open request, for the live metrics, or 0 if none is known.
+        """The identity of the oldest open request, for the live metrics, or 0 if none is open.
 
-        It takes a search, so the successor of one that has ended may be found only a little later.
+        A later request is younger than all that a search has found, so the next search waits until those have ended.
         """
-        if not self._oldest and now >= self._next_search and self._peers is not None:
-            self._oldest, self._next_search = self._peers.oldest_request(), now + _SEARCH_EVERY
+        if now >= self._next_search:
+            self._oldest, self._next_search = 0, now + _SEARCH_EVERY
+            self._still_open.clear()
+        if not self._oldest and self._peers is not None:
+            if len(self._still_open) == 0:
+                self._by_age = self._peers.open_requests()
+                if len(self._by_age) > 0:
+                    self._by_age.sort(reverse=True)
+                    self._still_open.update(self._by_age)
+            while not self._oldest and len(self._still_open) > 0:
+                if (request := self._by_age.pop()) in self._still_open:
+                    self._still_open.remove(request)
+                    self._oldest = request
         return self._oldest
 
     def _on_closed(self, request: i64) -> None:
         if request == self._oldest:
             self._oldest = 0
+        elif len(self._still_open) > 0:
+            self._still_open.discard(request)
 
     def settled(self) -> bool:
         return self.workload.settled()
@@ -112,14 +128,14 @@ class SiteApplications(Applications):
             basis, bit = pair.result(self._me > peer)
         high, low = position % records.POSITIONS >> 16, position & 0xFFFF
         self._trace.record(records.DELIVER, pair.chain, job.id, low, peer, high, bit + 2 * basis)
-        if job.mine:
-            self.tally.add(tally.PAIRS)
+        if not self._is_retelling:
+            self.tally.add_pair(job.mine)
         if not job.serial and self.listener is not None:
             self.listener.delivered(now, peer, job.id, cast(Delivered, pair.entry()), position)
 
     def voided(self, now: i64, peer: i64, request: i64, chain: i64) -> None:
         self._trace.record(records.VOID, chain, request, 0, peer)
-        if self._me < peer:
+        if self._me < peer and not self._is_retelling:
             self.tally.add(tally.VOIDS)
         if self.listener is not None:
             self.listener.voided(now, peer, request, chain)
@@ -133,8 +149,7 @@ class SiteApplications(Applications):
         self._on_closed(job.id)
         if job.mine:
             self.delivered_requests += i64(job.outcome == DELIVERED)
-            self.tally.add(tally.BY_OUTCOME + job.outcome)
-            self.tally.add_wait(now - stamp_of(job.id))
+            self.tally.add_outcome(job.outcome, now - stamp_of(job.id))
         if job.serial and job.mine:
             self.workload.on_answer(now, job.id, 0)
         elif not job.serial and self.listener is not None:
@@ -159,9 +174,12 @@ class SiteApplications(Applications):
     def count_delivered(self, more: i64) -> None:
         self.delivered_in_ledgers += more
 
-    def count_replayed(self, pairs: i64) -> None:
-        self.tally.on_replayed(pairs)
+    def count_replayed(self, own_pairs: i64, all_pairs: i64) -> None:
+        self.tally.on_replayed(own_pairs, all_pairs)
 
     def caught_up(self, now: i64, peer: i64, start: Summary) -> None:
+        self._next_search = 0  # the ledger may have older requests
         if self.listener is not None:
+            self._is_retelling = True
             self.listener.caught_up(now, peer, start)
+            self._is_retelling = False

@@ -18,8 +18,9 @@ BY_OUTCOME: Final = 3
 BY_WAIT: Final = 7  # up to 1 ms, 2 ms, 4 ms and so on. The last has all longer ones
 WAITS: Final = 21
 BY_REFUSAL: Final = 28
-# The ledgers' pairs that are accounted for: those in PAIRS, and those from before the counters began.
-_IN_LEDGERS: Final = 46
+# The ledgers' pairs that are accounted for: those that were counted, and those from before the counters began.
+_OWN_PAIRS: Final = 45  # of requests that were submitted here
+_ALL_PAIRS: Final = 46
 _KNOWS_START: Final = 47  # 1 once some incarnation has replayed every ledger, and so found all of the latter
 CELLS: Final = 48
 
@@ -31,19 +32,34 @@ class Tally:
         self._cells: Final = vec[i64]([0] * CELLS)
         self._changed = True
         self.unreplayed = 0  # ledgers
-        self._in_ledgers: i64 = 0  # pairs, as far as this incarnation has replayed and told them
+        # Pairs, as far as this incarnation has replayed and told them.
+        self._own_pairs: i64 = 0
+        self._all_pairs: i64 = 0
+        self._knows_start = False
 
-    def on_replayed(self, pairs: i64) -> None:
+    def on_replayed(self, own_pairs: i64, all_pairs: i64) -> None:
         """Of one ledger. It may have pairs that were agreed while the site was down, and were never told."""
         self.unreplayed -= 1
-        self._in_ledgers += pairs
+        self._own_pairs += own_pairs
+        self._all_pairs += all_pairs
         self._changed = True
 
     def add(self, cell: i64, count: i64 = 1) -> None:
         self._cells[cell] += count
         self._changed = True
 
-    def add_wait(self, wait: i64) -> None:
+    def add_pair(self, is_own: bool) -> None:
+        self.add(_ALL_PAIRS)
+        if is_own:
+            self.add(PAIRS)
+
+    def add_missed_outcome(self, outcome: i64, wait: i64) -> None:
+        """One that was agreed while the site was down. To new counters, it belongs to the past."""
+        if self._knows_start:
+            self.add_outcome(outcome, wait)
+
+    def add_outcome(self, outcome: i64, wait: i64) -> None:
+        self.add(BY_OUTCOME + outcome)
         step: i64 = 0
         while step < WAITS - 1 and wait > i64(SHORTEST_WAIT) << step:
             step += 1
@@ -53,14 +69,23 @@ class Tally:
     def move_to(self, counters: vec[i64], first: i64) -> None:
         if self._changed:
             self._changed, cells = False, self._cells
-            self._in_ledgers += cells[PAIRS]
-            accounted = counters[first + _IN_LEDGERS] + cells[PAIRS]
-            if self._in_ledgers > accounted:
-                cells[PAIRS] += (self._in_ledgers - accounted) * counters[first + _KNOWS_START]
-                accounted = self._in_ledgers
-            counters[first + _IN_LEDGERS] = accounted
-            if not self.unreplayed:
-                counters[first + _KNOWS_START] = 1
-            for cell in range(i64(_IN_LEDGERS)):
+            cells[_OWN_PAIRS] = cells[PAIRS]
+            self._own_pairs += cells[_OWN_PAIRS]
+            self._all_pairs += cells[_ALL_PAIRS]
+            for cell in range(i64(_KNOWS_START)):
                 counters[first + cell] += cells[cell]
                 cells[cell] = 0
+            self._catch_up(counters, first)
+
+    def _catch_up(self, counters: vec[i64], first: i64) -> None:
+        """No more of its own pairs are new than of all. A summary of 0.5.0 lacks the former, which a wipe finds."""
+        own, every = counters[first + _OWN_PAIRS], counters[first + _ALL_PAIRS]
+        missed = min(self._own_pairs - own, self._all_pairs - every) * counters[first + _KNOWS_START]
+        if missed > 0:
+            counters[first + PAIRS] += missed
+            own, every = own + missed, every + missed
+        if not self.unreplayed:
+            own, every = max(own, self._own_pairs), max(every, self._all_pairs)
+            counters[first + _KNOWS_START] = 1
+        counters[first + _OWN_PAIRS], counters[first + _ALL_PAIRS] = own, every
+        self._knows_start = counters[first + _KNOWS_START] == 1

@@ -1,7 +1,7 @@
 """A cluster that is up, as commands reach it through its folder."""
 
 import fcntl
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from functools import reduce
@@ -37,6 +37,7 @@ from swapchain.formats.scenario_model import Fault
 from swapchain.runtime.faults import on_links
 
 _TIMEOUT: Final = 5.0  # wall seconds
+_IN_A_HURRY: Final = 0.5
 _TAKES_HOLD: Final = 30.0  # a busy disk can hold time up for ten
 _COMMAND_TIMEOUT: Final = 60.0
 ENDS_WITHIN: Final = 10.0  # for a host that has the summary to free its folder and port for the next command
@@ -190,9 +191,18 @@ class ControlClient:
             return statuses
         raise RunFailed(f"{self.path}: {self._why_silent()}")
 
-    def fetch_statuses(self, in_detail: bool = False) -> dict[int, HostStatus]:
-        """By rank, each host that answers, but for any that has yet to hear that the others went on without it."""
-        return self._from_all(lambda rank: self.ask(rank, GetStatus(in_detail), HostStatus))
+    def fetch_statuses(self, in_detail: bool = False, hurried: Collection[int] = ()) -> dict[int, HostStatus]:
+        """By rank, each host that answers, but for any that has yet to hear that the others went on without it.
+
+        The `hurried` ones are hardly waited for.
+        """
+
+        def fetch(rank: int) -> HostStatus:
+            timeout = _IN_A_HURRY if rank in hurried else _TIMEOUT
+            status: HostStatus = self.ask(rank, GetStatus(in_detail), HostStatus, timeout)
+            return status
+
+        return self._from_all(fetch)
 
     def _refresh_status(self, rank: int) -> HostStatus:
         with ExitStack() as on_failure:

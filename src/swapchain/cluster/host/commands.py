@@ -16,6 +16,7 @@ from swapchain.cluster.learnt import Learnt
 from swapchain.cluster.net.rpc import RpcConnection, ask
 
 _STATUS_WITHIN: Final = 3.0  # wall seconds; the command waits longer
+_BY_NUMBER: Final = "pids", "memories", "tallies", "open_for", "ever_delivered", "faults"
 
 
 class Commands:
@@ -81,7 +82,7 @@ def _sum(shards: list[HostStatus], own: HostStatus) -> HostStatus:
         phase=min((status.phase for status in shards), key=PHASES.index),
         **{name: total(name) for name in ("nodes", "up", "messages", "late", "delivered")},
         delivered_per_wall_s=total("delivered_per_wall_s"),
-        **{name: union(name) for name in ("pids", "memories", "tallies", "ever_delivered", "faults")},
+        **{name: union(name) for name in _BY_NUMBER},
         waiting_for=next(filter(None, (status.waiting_for for status in (own, *shards))), ""),
         paused=[node for status in shards for node in status.paused],
         taken_hold=[n for n in heard[0].taken_hold if all(n in status.taken_hold for status in heard)],

@@ -131,6 +131,10 @@ class ControlServer:
         status.client_warnings = [*self._context.hold_budgets.warnings()]
         status.disk_full, status.room_warning = announced_full(), self._membership.state.room_warning
         status.disk_error = failure_of(self._context.folder, self._context.slots)
+        sites = places.keys() & self._context.planner.network.endpoints
+        status.ever_delivered = {
+            site: self._context.slot(site)[counter_layout.EVER_DELIVERED] for site in sites
+        }
         if self._context.report.stuck:  # the main loop may have the lock
             status.stuck, status.waiting_for = True, STUCK
         elif in_detail:
@@ -143,18 +147,12 @@ class ControlServer:
                 status.taken_hold = self._injector.taken_hold() + self._live_faults.elsewhere() * (not runs)
                 status.missed = self._live_faults.over_by(self._membership.state.origin)
                 status.memories = {node: self._memories_in_use(node, now) for node in places}
-                sites = places.keys() & self._context.planner.network.endpoints
                 status.tallies = {
                     site: self._context.slot(site)[counter_layout.TALLY :].tolist() for site in sites
                 }
                 status.open_for = {site: self._open_for(site, now) for site in sites}
                 self._learner.look()
                 status.learnt = self._learner.known()
-                status.ever_delivered = {  # a site that has not run here yet has counted nothing
-                    site: self._context.slot(site)[counter_layout.EVER_DELIVERED]
-                    or status.learnt.delivered.get(site, 0)
-                    for site in sites
-                }
         return status
 
     def _open_for(self, site: int, now: int) -> int:

@@ -49,6 +49,10 @@ class Learner:
         self._before = self.known().counts.get(context.number, Counts())
         self._add(Learnt(counts={context.number: self._before}))
         self._looked_at = 0.0
+        # A site counts on from there, since its ledgers tell it all only once their peers have answered.
+        delivered = self.known().delivered if context.config.options.stay_up else {}
+        for site in context.clients:
+            context.slot(site)[counter_layout.EVER_DELIVERED] = delivered.get(site, 0)
 
     def known(self) -> Learnt:
         return self._context.feed.map().learnt.merged(self._context.report.learnt)

@@ -150,5 +150,5 @@ class Notifier:
 
     def caught_up(self, now: i64, start: Summary) -> None:
         self._pairs += start.pairs
-        self._applications.count_replayed(self._pairs)
+        self._applications.count_replayed(self._pairs, self.position)
         self._applications.caught_up(now, self._peer, start)

@@ -21,8 +21,6 @@ from swapchain.protocol.scheduling.own_admission import AdmitRule, OwnAdmission
 from swapchain.protocol.scheduling.peer_schedule import PeerSchedule
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
-_NO_REQUEST: Final = (1 << 63) - 1
-
 
 def schedule_of(peer_state: PeerState) -> PeerSchedule:
     return cast(PeerSchedule, peer_state.listener)
@@ -77,20 +75,19 @@ class Peers:
     def open_flows(self) -> list[Flow]:
         return flows_of([job for state in self.states.values() for job in state.jobs.values()])
 
-    def oldest_request(self) -> i64:
-        """The identity of the oldest request that has no outcome here yet, accepted or not, or else 0."""
-        oldest: i64 = _NO_REQUEST
+    def open_requests(self) -> list[int]:
+        """The identities of those that have no outcome here yet, accepted or not."""
+        found: list[int] = []
         for state in self.states.unordered():
             if len(state.jobs):
                 for job in state.jobs.unordered():
-                    oldest = min(oldest, job.id)
+                    found.append(job.id)
             if self._context.boot:
                 for request in state.held.values():
-                    oldest = min(oldest, i64(request.id))
+                    found.append(request.id)
             if (waiting := schedule_of(state).admission.waiting) is not None:
-                for identity in waiting.applicants:
-                    oldest = min(oldest, i64(identity))
-        return 0 if oldest == _NO_REQUEST else oldest
+                found.extend(waiting.applicants)
+        return found
 
     def settled(self) -> bool:
         waiting = any(schedule_of(state).admission.waiting is not None for state in self.states.values())

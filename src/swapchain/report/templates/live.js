@@ -4,7 +4,7 @@
 const { names, shades, bounds_s, server } = JSON.parse(document.body.dataset.fixed);
 const FILLS = { down: "#22282f", paused: "#0072b2", silent: "#c3cad2" };
 const MOST_POINTS = 600;
-const FRESH_MS = 3000; // Figures count as live for so long after they came.
+const FRESH_MS = 3000; // Figures count as live for so long after the hosts were asked.
 const points = [];
 let last = null;
 let expiry = null;
@@ -88,7 +88,7 @@ function showSilence(lines) {
 }
 
 async function refresh() {
-  const silence = { lines: ["The cluster does not answer. It may have ended."] };
+  const silence = { lines: ["This page's machine does not answer. The cluster may have ended, or may go on without it."] };
   const state = await fetch("state", { signal: AbortSignal.timeout(30000) }).then((answer) => answer.json()).catch(() => silence);
   if (state.server && state.server !== server) return location.reload();
   setTimeout(refresh, 1000);
@@ -97,7 +97,10 @@ async function refresh() {
   const standsStill = Boolean(state.nodes) && state.time_s === last?.time_s;
   document.getElementById("still").hidden = !standsStill;
   if (!state.nodes) return showSilence(state.lines);
-  expiry = setTimeout(showSilence, FRESH_MS, ["The cluster is slow to answer, so this page is out of date."]);
+  const outOfDate = ["The cluster is slow to answer, so this page is out of date."];
+  const left_ms = FRESH_MS - 1000 * state.age_s;
+  if (left_ms <= 0) return showSilence(outOfDate);
+  expiry = setTimeout(showSilence, left_ms, outOfDate);
   showLines(state.lines);
   document.body.classList.remove("stale");
   document.querySelectorAll("#map svg").forEach((map) => showMap(map, state));
