@@ -281,25 +281,23 @@ if "SWAPCHAIN_RESTART" in os.environ:
 """
 
 
-def test_down_in_the_middle_of_a_restart_drains_and_audits(rig):
+def in_the_middle_of_a_restart(rig):
     rig.run_first(UNTIL_DOWN)
     (fleet := Fleet(rig)).up()
     rig.deliver(1, folder := fleet.folder(0))
     command = rig.start("restart", folder, "--wait", 240)
     until(lambda: len([*rig.path.glob("waits-*")]) == 3, "all hosts are successors")
     command.kill()
-    rig.do("down", folder)
+    return folder
+
+
+def test_down_in_the_middle_of_a_restart_drains_and_audits(rig):
+    rig.do("down", folder := in_the_middle_of_a_restart(rig))
     assert_clean(rig.summary(folder))
 
 
 def test_down_now_in_the_middle_of_a_restart_audits_every_machine(rig):
-    rig.run_first(UNTIL_DOWN)
-    (fleet := Fleet(rig)).up()
-    rig.deliver(1, folder := fleet.folder(0))
-    command = rig.start("restart", folder, "--wait", 240)
-    until(lambda: len([*rig.path.glob("waits-*")]) == 3, "all hosts are successors")
-    command.kill()
-    rig.do("down", folder, "--now", status=None)
+    rig.do("down", folder := in_the_middle_of_a_restart(rig), "--now", status=None)
     summary = rig.summary(folder)
     assert summary["delivered"] and not any(summary["violations"].values())
     assert not [line for line in summary["unchecked"] if "trace" in line or "machine" in line]

@@ -131,14 +131,15 @@ class _Restart:
         self._of_all(lambda rank: self._control.ask(rank, request, None))
 
     def await_successors(self, before: dict[int, _Host], version: str) -> dict[int, _Host]:
-        began = monotonic()
+        began, summary = monotonic(), self._control.path / "summary.json"
+        is_stale = exists(summary)  # as in a launcher's folder, if its hosts were started again by hand
         while True:
             sleep(_LOOK_EVERY)
             hosts = self._survey()
             old = [r for r, its in hosts.items() if _is_among(before, r, its)]
             if _is_half_done(before):
                 old = [rank for rank in old if hosts[rank].readiness.version != version]
-            if not hosts and exists(self._control.path / "summary.json"):
+            if not hosts and not is_stale and exists(summary):
                 raise RunFailed("the cluster has been taken down meanwhile, and its audit is in summary.json")
             awaited = sorted(before.keys() & self._ranks - hosts.keys())
             lacking = [f"{self._name(rank)} does not answer" for rank in awaited]
