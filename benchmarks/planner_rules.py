@@ -218,7 +218,7 @@ KINDS = {
 
 
 def result(scenario, program=None):
-    """None if an earlier release's `program` does not know the scenario's keys."""
+    """None if an earlier release's `program` cannot plan for key."""
     with TemporaryDirectory() as temporary:
         folder = Path(temporary)
         if program is None:
@@ -228,9 +228,14 @@ def result(scenario, program=None):
             figures = msgspec.to_builtins(summary)
         else:
             source = write_scenario(scenario, folder / "in")
+            keys = folder / "in/scenario.toml"  # 0.5.0 knows no objective
+            keys.write_text(keys.read_text().replace('objective = "pairs"\n', ""))
             words = [program, "sim", source, "--jobs", "1", "--out", folder / "out"]
-            if subprocess.run(words, capture_output=True, check=False).returncode:
+            done = subprocess.run(words, capture_output=True, text=True, check=False)
+            if scenario.protocol.objective == "secret_key" and "protocol.objective" in done.stderr:
                 return None
+            if done.returncode:
+                raise SystemExit(f"{program} failed: {done.stderr}")
             figures = json.loads((folder / "out/summary.json").read_text())
     rate = "secret_bits_per_sim_s" if scenario.protocol.objective == "secret_key" else "pairs_per_sim_s"
     # Clients that only fill a route may have no turn in a short run.

@@ -18,6 +18,9 @@
 
 The last row shows that the mixture itself is the harm. We did not take it, since it gives up that much on every idle route where timetables are better.
 
+**Cost.** With swaps of 0.5, `continental` gives 3,790 requests a second for 3,712, with 1,038 clients starved for 1,016. A tenth of it with memories of 2 s gives 1,300 for 1,363 on three seeds, and 0.5.0 gave 1,414.
+These runs also have the planner's other fixes. We take this one to be the cause, and did not try it alone.
+
 **What is left.** The waits are still up to three times those of `greedy`, and the purchase is above that of 0.5.0. A cure needs the sites at a node to choose together.
 
 **Tests.** `test_the_default_keeps_the_rules` for `half_idle_ring`. `test_chains_and_circuits_on_one_ring_wait_no_longer_than_either_alone` is expected to fail.
