@@ -48,3 +48,6 @@ Two of them failed as a harness on the overloaded machine. In one a host had bee
 The two files in `traces/` stay, since they outlast a `wipe` of the disk. While a disk takes no writes, a pair opens with only that note.
 
 **Tests.** `tests/gateway/test_verdicts_after_crashes.py`, `tests/client/test_unheeded_sends.py`, and the end of `tests/cluster/test_write_log.py`.
+
+**Looked at again.** On `demo`, 120 to 180 more pairs of a large request open after a disk has filled. A site could keep those from its programs, but they would be `delivered` later all the same,
+so every full disk would waste them, to spare a name where two machines are lost as well. Not opening them would leave `confirmed` pairs open at one end only, and waiting for the disk would stop the whole cluster. None of the three was built.

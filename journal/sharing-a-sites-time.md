@@ -27,4 +27,30 @@ CPU time is counted, and not wall time, so a starved machine or the start of the
 A paused connection still has its pings answered, or its client would reconnect and lose its qubits. It can also use its open pairs.
 Time cannot pass while a program in lockstep has the turn, so that is never paused. A team's circuits and plans count towards its 5 seconds instead. Those of the cluster's owner do not: it may want a long computation at one instant, with results that do not depend on the machine.
 
+## What it costs
+
+Twenty asyncio programs each asked for 400 single pairs in turn, and measured them. Old and new ran alternately on four cores, at a load of 200 on 32. The new code has all of this release's fixes of the gateway.
+
+| CPU microseconds for a request | Old | New |
+|---|---|---|
+| The busiest process of the cluster | 315, 266, 256 | 321, 281, 266 |
+| The client | 186, 163, 158 | 200, 177, 165 |
+
+## At the limits
+
+A bystander asked for ten pairs again and again between two other sites, at `--speed 1`, which takes 0.06 s alone. The machine's load was 65 to 250.
+
+| At one site | The bystander's longest wait, in wall seconds |
+|---|---|
+| 16 connections that flood it with malformed lines; pings; `ask`s; `receive`s | 0.74; 0.14; 0.15; 0.13 |
+| 2,400 submits, each with other terms | 0.60 |
+| 1,990 programs in lockstep, all in one Python process, that wake together | 2.1, 2.8, 2.6 |
+| 1,990 connections of one application, and 500 requests at once | 4.6, 4.7, 2.7 |
+| 50,000 requests for 1,000 pairs, which are then cancelled | 42, then 50 |
+
+The last is the scheduler's work: first in looking for overdue bookings, and once that was spaced out, in dropping those of the cancelled requests.
+The row before it is three million events, and stays open. Connections of an owner in debt could fall behind and be fed from the index, but that costs more in all, and `opened` cannot wait. It was not built.
+
+A history of a million events took the blocking client 78 s and 32 MB, at a load of 230. That is 78 µs each, against 48 for 100,000 in [an earlier measurement](thousands-of-clients.md), which had only been stopped too soon.
+
 **Tests.** `tests/gateway/test_bounded_work.py`.

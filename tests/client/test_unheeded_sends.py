@@ -53,9 +53,8 @@ def test_a_program_that_ends_waits_for_its_site_to_come_back_and_take_it(make_la
     assert read_and_leave(lab, 1) in (["1"], ["message_lost"])
 
 
-def test_and_says_so_if_the_site_stays_away(make_lab, monkeypatch, caplog):
+def end_while_the_site_is_away(lab, monkeypatch):
     monkeypatch.setattr("swapchain.client.connection._SETTLE_S", 0)
-    lab = make_lab()
 
     async def program(site):
         lab._kill(0)
@@ -63,7 +62,20 @@ def test_and_says_so_if_the_site_stays_away(make_lab, monkeypatch, caplog):
             await asyncio.wait_for(site.send("fern", b"1"), 0.01)
 
     with_a_sender(lab, program)
+
+
+def test_and_says_so_if_the_site_stays_away(make_lab, monkeypatch, caplog):
+    end_while_the_site_is_away(make_lab(), monkeypatch)
     assert "a message to fern may be lost" in caplog.text
+
+
+@pytest.mark.xfail(reason="no site has seen the message", raises=AssertionError, strict=True)
+def test_and_its_reader_is_told_too(make_lab, monkeypatch):
+    end_while_the_site_is_away(lab := make_lab(), monkeypatch)
+    lab._boot_all([0], lab.now + 1)
+    lab.wait(300)
+    send(lab.connect("aspen"), "fern", 2)
+    assert read_and_leave(lab, 1) == ["message_lost"]
 
 
 def test_a_send_in_lockstep_whose_site_loses_its_machine_before_time_moves(make_lab):

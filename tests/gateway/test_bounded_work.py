@@ -1,6 +1,7 @@
 """What one client makes a site do grows with its own commands alone, and waits while its owner owes too much."""
 
 import json
+from itertools import pairwise
 
 import pytest
 from rigs.gateway.crowds import member
@@ -107,3 +108,21 @@ def test_in_lockstep_a_teams_circuits_count_as_holding_the_clock(slow_gates, lab
         client.call("gates", **circuit)
     assert lab.now_ms == began
     assert (lab.gateways[0].shares.hold_budgets.account(app).debt > FOR_LOCKSTEP) == pays
+
+
+@pytest.mark.xfail(reason="all are dropped in one event", raises=AssertionError, strict=True)
+def test_the_bookings_of_many_cancelled_requests_are_dropped_a_few_at_a_time(lab):
+    client, terms = (
+        lab.connect("aspen"),
+        {"peer": "fern", "kind": "measure", "pairs": 1000, "deadline_ms": 8e7},
+    )
+    keys, queue, sizes = [str(number) for number in range(200)], lab.runtime(0).node.scheduler.queue, []
+    for key in keys:
+        client.send("submit", key=key, **terms)
+    client.nth("accepted", len(keys))
+    for key in keys:
+        client.send("cancel", peer="fern", key=key)
+    lab.until(lambda: sizes.append(queue.size) or not queue.size)
+    assert sizes[0] > 10_000 and max(before - after for before, after in pairwise(sizes)) < 5000
+    assert client.call("submit", peer="fern", key="next", kind="measure", deadline_ms=500)["type"] == "status"
+    assert client.nth("ended", len(keys) + 1)["outcome"] == "delivered"
