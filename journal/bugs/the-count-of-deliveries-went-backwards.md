@@ -16,7 +16,7 @@
 Prometheus cannot be told that, so its gauge is left out meanwhile.
 
 The map's count of a lost machine can be a quarter of a wall second old, and the heir learns the rest from its peers. The server behind `--metrics` therefore keeps the highest count that it has shown.
-`status` has no memory, so two calls around a takeover can differ by those requests. A `run` that goes back to a checkpoint takes its count back too.
+`status` has no memory, so it says "at least" until each site that has moved has heard from its peers. A `run` that goes back to a checkpoint takes its count back too.
 
 **Cost.** Each answer of a host has one more number for each of its sites.
 

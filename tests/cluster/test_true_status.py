@@ -23,6 +23,7 @@ from swapchain.monitor import page, readings
 from swapchain.monitor.metrics import _of_the_cluster
 from swapchain.monitor.overview import describe, overview, problems
 from swapchain.monitor.readings import Reading, SiteCounts
+from swapchain.runtime import tally
 from swapchain.scenario.load import load_scenario
 
 KILL = Fault(do="kill", at_ms=100, for_ms=20, nodes=(0,))
@@ -161,6 +162,13 @@ def test_a_count_that_lacks_a_sites_answer_is_a_lower_bound_and_no_metric(shard)
         seen = view(replace(shard(), ever_delivered=dict.fromkeys(heard, 11), learnt=learnt))
         assert f"Delivered {text} requests" in " ".join(describe(seen))
         assert ("swapchain_delivered_requests" in gauges(seen)) == (heard == sites)
+
+
+def test_so_is_one_whose_site_has_yet_to_hear_from_its_peers(shard):
+    sites = {number: 1 for number, node in enumerate(load_scenario("demo").nodes) if node.endpoint}
+    for has_heard in (0, 1):
+        seen = view(replace(shard(), ever_delivered=sites, tallies={0: [has_heard] * tally.CELLS}))
+        assert ("Delivered at least" in " ".join(describe(seen))) != has_heard
 
 
 def test_the_live_page_shows_refusals(shard):

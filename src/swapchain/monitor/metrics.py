@@ -70,7 +70,7 @@ def _of_the_cluster(view: Overview) -> Iterator[Metric]:
             len(view.warnings + view.disk_errors) - len(view.client_warnings),
         ),
     ):
-        is_known = name != "delivered_requests" or not view.delivered_is_partial
+        is_known = name != "delivered_requests" or not view.sites_unheard
         yield _gauge(name, text, "", [([], value)] * is_known)
 
 

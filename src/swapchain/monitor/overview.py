@@ -15,6 +15,7 @@ from swapchain.formats.scenario_model import Scenario
 from swapchain.monitor import totals
 from swapchain.monitor.waiting import waiting_for
 from swapchain.protocol.identities import LAST_TIME
+from swapchain.runtime.tally import KNOWS_START
 from swapchain.scenario.faults import fault_table
 
 _SHOWN: Final = 8
@@ -59,7 +60,9 @@ class Overview(Struct):
     armed: dict[int, list[str]] = {}  # by fault, the nodes at which it still waits for its moment
     zones: dict[str, str] = {}  # of each machine that has one
     can_lose: Tolerance = Tolerance()
-    delivered_is_partial: bool = False  # it has the last known count of a site whose machine did not answer
+    # With either, `delivered` may lack the last requests of a machine that was lost.
+    sites_unheard: int = 0
+    sites_catching_up: int = 0  # they have yet to agree on each ledger since they came to their shards
 
 
 def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[int, HostStatus]) -> Overview:
@@ -106,7 +109,8 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
         losses=learnt.unacknowledged(),
         acknowledged=[loss for loss in learnt.losses if loss not in learnt.unacknowledged()],
         armed=dict(armed),
-        delivered_is_partial=len(heard) < sum(node.endpoint for node in scenario.nodes),
+        sites_unheard=sum(node.endpoint for node in scenario.nodes) - len(heard),
+        sites_catching_up=sum(not cells[KNOWS_START] for its in shares for cells in its.tallies.values()),
         zones={str(machine): machine.zone for machine in machines if machine.zone and not machine.drained},
         can_lose=tolerance(
             {rank: its.stake for rank, its in statuses.items() if its.stake and not its.stuck}
@@ -191,7 +195,7 @@ def describe(view: Overview) -> Iterator[str]:
         return
     rate, part = view.delivered_per_wall_s, ", counting only the nodes that answer" * bool(unknown)
     simulated = f" and {rate / view.speed:,.0f} per simulated second" if view.speed else ""
-    count = f"{'at least ' * view.delivered_is_partial}{view.delivered:,}"
+    count = f"{'at least ' * bool(view.sites_unheard or view.sites_catching_up)}{view.delivered:,}"
     yield f"Delivered {count} requests; lately {rate:,.0f} per wall second{simulated}{part}"
     yield f"Late      {view.late_share:.2%} of messages"
     relays = [

@@ -21,7 +21,7 @@ BY_REFUSAL: Final = 28
 # The ledgers' pairs that are accounted for: those that were counted, and those from before the counters began.
 _OWN_PAIRS: Final = 45  # of requests that were submitted here
 _ALL_PAIRS: Final = 46
-_KNOWS_START: Final = 47  # 1 once some incarnation has replayed every ledger, and so found all of the latter
+KNOWS_START: Final = 47  # 1 once some incarnation has replayed every ledger, and so found all of the latter
 CELLS: Final = 48
 
 SHORTEST_WAIT: Final = 1000
@@ -72,7 +72,7 @@ class Tally:
             cells[_OWN_PAIRS] = cells[PAIRS]
             self._own_pairs += cells[_OWN_PAIRS]
             self._all_pairs += cells[_ALL_PAIRS]
-            for cell in range(i64(_KNOWS_START)):
+            for cell in range(i64(KNOWS_START)):
                 counters[first + cell] += cells[cell]
                 cells[cell] = 0
             self._catch_up(counters, first)
@@ -80,12 +80,12 @@ class Tally:
     def _catch_up(self, counters: vec[i64], first: i64) -> None:
         """No more of its own pairs are new than of all. A summary of 0.5.0 lacks the former, which a wipe finds."""
         own, every = counters[first + _OWN_PAIRS], counters[first + _ALL_PAIRS]
-        missed = min(self._own_pairs - own, self._all_pairs - every) * counters[first + _KNOWS_START]
+        missed = min(self._own_pairs - own, self._all_pairs - every) * counters[first + KNOWS_START]
         if missed > 0:
             counters[first + PAIRS] += missed
             own, every = own + missed, every + missed
         if not self.unreplayed:
             own, every = max(own, self._own_pairs), max(every, self._all_pairs)
-            counters[first + _KNOWS_START] = 1
+            counters[first + KNOWS_START] = 1
         counters[first + _OWN_PAIRS], counters[first + _ALL_PAIRS] = own, every
-        self._knows_start = counters[first + _KNOWS_START] == 1
+        self._knows_start = counters[first + KNOWS_START] == 1
