@@ -15,6 +15,7 @@ from typing import Final
 
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.cluster.copies.sources import open_to_read, unless_damaged
+from swapchain.files.presence import exists
 from swapchain.formats.folder import RunFolder
 from swapchain.storage.last_write import LastWrite
 from swapchain.storage.write_log import LogReader
@@ -69,8 +70,9 @@ def next_jump(run: str, last_jump: int, is_likely: bool) -> int:
 def _last_durable(folder: RunFolder, site: int) -> int:
     """A power cut can take the note."""
     times = [write.time for write in LogReader(folder.disks).read_site(site)]
-    with unless_damaged(), closing(open_to_read(folder.disk(site))) as store:
-        times.append(store.last()[1])
+    if exists(disk := folder.disk(site)):
+        with unless_damaged(), closing(open_to_read(disk)) as store:
+            times.append(store.last()[1])
     return max(times, default=-1)
 
 
