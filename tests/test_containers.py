@@ -79,3 +79,18 @@ def test_objects_keep_their_contents_while_the_pages_between_them_are_given_back
             assert all(each == bytes([size % 255 + 1]) * size for size, each in kept)
     finally:
         keep_together(False)
+
+
+def test_cancelled_timers_make_room_for_others_and_the_rest_keep_their_order():
+    draw, events, kept, slots = random.Random(5), EventQueue(), [], {}
+    for step in range(30_000):
+        due = draw.randrange(10**6)
+        slots[step] = events.add(due, -1, Ping(step, False)), due
+        if step % 20 == 0:
+            kept.append((slots.pop(step)[1], step))
+        if step >= 100 and step - 100 in slots:
+            events.cancel(slots.pop(step - 100)[0])
+        assert events.count() <= 2 * (len(kept) + len(slots)) + 1024
+    kept += [(due, step) for step, (_, due) in slots.items()]
+    taken = [events.take() for _ in range(events.count())]
+    assert [event.sent for event in taken if event] == [step for _, step in sorted(kept)]

@@ -2,6 +2,7 @@
 
 With 920 nodes taking turns, every object that an event touches is a cache miss. `heapq` touches a tuple and
 an integer at each comparison; this touches only the array, and never looks at a cancelled timer again.
+That keeps its slot until it is due, or until the array is full and is cleared of all such.
 """
 
 from typing import Final
@@ -25,6 +26,7 @@ _SERIAL_BITS: Final = 22
 _SENDER_SHIFT: Final = _SERIAL_SHIFT + _SERIAL_BITS
 _SLOTS: Final = (1 << _SERIAL_SHIFT) - 1
 _SERIALS: Final = (1 << _SERIAL_BITS) - 1
+_FEW: Final = 1024  # events, among which the cancelled ones are not worth looking for
 # mypyc folds a constant only if it is defined without the names of other modules.
 assert (LATE, _SERIAL_BITS) == (ID_NODES, TAG_BITS)
 
@@ -41,6 +43,7 @@ class EventQueue:
         self._serial: i64 = 0
         self._heap = vec[i64]()
         self._events = vec[Event | None]()  # by slot
+        self._clear_from: i64 = _FEW  # slots. With fewer, a full array only grows
 
     def count(self) -> i64:
         """Of the events that wait, cancelled or not."""
@@ -68,9 +71,9 @@ class EventQueue:
             heap[tickets[ticket]] = sender << _SENDER_SHIFT | self._serial << _SERIAL_SHIFT | slot
 
     def add_tagged(self, due: i64, sender: i64, event: Event | None, tag: i64) -> i64:
+        if self._size == len(self._heap):
+            self._make_room()
         at = self._size
-        if at == len(self._heap):
-            self._grow()
         slot = self._heap[at + 1]
         self._events[slot] = event
         self._size = at + 2
@@ -79,9 +82,30 @@ class EventQueue:
             self.next_due = due
         return slot
 
-    def _grow(self) -> None:
-        self._heap = append(append(self._heap, 0), len(self._events))
-        self._events = append(self._events, None)
+    def _make_room(self) -> None:
+        """After a clearing, at least half of the slots are free or new. So the next is not soon."""
+        if len(self._events) >= self._clear_from:
+            self._clear_out()
+            self._clear_from = max(self._clear_from, 2 * self.count())
+        while self._size == len(self._heap) or _FEW <= len(self._events) < self._clear_from:
+            if len(self._events) > _SLOTS:
+                raise OverflowError("too many events wait at one node")
+            self._heap = append(append(self._heap, 0), len(self._events))
+            self._events = append(self._events, None)
+
+    def _clear_out(self) -> None:
+        """Free the slots of the cancelled events. The others keep theirs."""
+        heap, events = self._heap, self._events
+        size: i64 = 0
+        for at in range(0, self._size, 2):
+            due, ticket = heap[at], heap[at + 1]
+            if events[ticket & _SLOTS] is None:
+                heap[at + 1] = ticket & _SLOTS
+            else:
+                heap[at + 1] = heap[size + 1]
+                _rise(heap, size, due, ticket)
+                size += 2
+        self._size, self.next_due = size, heap[0] if size else i64(NEVER)
 
     def cancel(self, slot: i64) -> None:
         self._events[slot] = None

@@ -10,7 +10,7 @@ from swapchain.hardware.trace import Trace
 from swapchain.planning.network import DirectedLink
 from swapchain.planning.planner import Planner
 from swapchain.protocol.interfaces import NEVER
-from swapchain.protocol.messages import LinkMessage
+from swapchain.protocol.messages import Event, LinkMessage
 from swapchain.protocol.transport.link_repair import LinkRepair
 from swapchain.runtime import _allocator
 from swapchain.runtime.crash_points import InjectedCrash
@@ -20,6 +20,7 @@ from swapchain.runtime.node_runtime import ClassicalChannel, NodeRuntime
 # A horizon is so many typical delays, but at most so many of the shortest, which bounds the steps that it takes.
 _TYPICAL_DELAYS: Final = 8
 _SHORTEST_DELAYS: Final = 32
+_NO_SLOT: Final = -1
 _MANY_LINKS: Final = 16  # with more, it costs too much to look for the slowest neighbour again after each
 
 
@@ -53,7 +54,9 @@ class SimScheduler:
         for node in self.nodes:
             self._done[node] = 0
         self._next_turn: Final = vec[i64]([NEVER] * len(spans))
-        self._turns: Final = EventQueue()
+        self._turns: Final = EventQueue()  # A turn that an earlier one replaces is cancelled.
+        self._turn: Final = Event()  # stands for each of them
+        self._slots: Final = vec[i64]([_NO_SLOT] * len(spans))  # of each node's turn there
         self._earliest: i64 = 0  # no node has an event before this
         self._latest: i64 = 0  # and for now none may reach this
         self._running: i64 = 0
@@ -86,8 +89,10 @@ class SimScheduler:
 
     def wake(self, node: i64, due: i64) -> None:
         if due < self._next_turn[node]:
+            if self._slots[node] != _NO_SLOT:
+                self._turns.cancel(self._slots[node])
             self._next_turn[node] = due
-            self._turns.add(due, node, None)
+            self._slots[node] = self._turns.add(due, node, self._turn)
 
     def run(self, until: i64, death: i64 = 0) -> int:
         """Handle every event before this time. Returns early with the number of a node that `InjectedCrash`, else -1.
@@ -103,8 +108,10 @@ class SimScheduler:
                 self._begin_round()
             if (due := turns.next_due) >= until:
                 return -1
-            turns.take()
+            if turns.take() is None:
+                continue
             node = turns.sender
+            self._slots[node] = _NO_SLOT
             if due == self._next_turn[node]:
                 horizon = self._horizon if self._is_busy() and not death else i64(0)
                 ahead = min(self._lookahead[node], death) if death else self._lookahead[node] + horizon
