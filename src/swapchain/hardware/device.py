@@ -31,10 +31,12 @@ _PHASE: Final = 20
 _GATE: Final = 21
 _READOUT: Final = 22
 _STEP: Final = 23
+_RARE: Final = 24
 
 _LONGEST_GAP: Final = float(1 << 44)
 _ALWAYS: Final = 1 << 61
 _BELOW_ONE: Final = 0.999999999  # by more than any error of rounding
+_FEW_HASHES: Final = 1 << 16  # with which a try works. So few would not do for drawing its noise too
 _BLANK: Final = -1  # as a fade time
 
 _Y: Final = 3
@@ -203,9 +205,11 @@ class Device:
         if quantum_link.changes is not None:
             quantum_link.changes.apply(quantum_link, now)
         shared = self._shared(chain, quantum_link, attempt)
+        good = shared < quantum_link.success or flags == records.IN_CIRCUIT
+        if quantum_link.success < _FEW_HASHES and flags != records.IN_CIRCUIT:
+            shared = self._shared(hash_wide(_RARE, chain), quantum_link, attempt)
         own = hash32(shared, self._me + 256)
         fades = now + self._fade + offset(hash32(own, _FADE), self._spread)
-        good = shared < quantum_link.success or flags == records.IN_CIRCUIT
         if self._emitters:
             self._take_emitter(chain, quantum_link)
         self._trace.record(

@@ -10,6 +10,7 @@ from mypy_extensions import i64
 
 RANGE: Final = 1 << 32
 _MASK: Final = RANGE - 1
+_FEW: Final = 1 << 22  # numbers, which a remainder draws evenly to a thousandth
 
 
 def hash32(state: i64, value: i64) -> i64:
@@ -35,6 +36,11 @@ def threshold(probability: float) -> int:
     return round(probability * RANGE)
 
 
+def below(draw: i64, count: i64) -> i64:
+    """A hash as a whole number from 0 to before `count`, which may be far above RANGE."""
+    return draw % count if count <= _FEW else i64(float(draw) / RANGE * float(count))
+
+
 def offset(draw: i64, bound: i64) -> i64:
     """A hash as a whole number from -bound to bound."""
-    return draw % (2 * bound + 1) - bound
+    return below(draw, 2 * bound + 1) - bound

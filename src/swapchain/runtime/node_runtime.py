@@ -15,7 +15,7 @@ from swapchain.formats.entries import DISK_ERROR, DISK_FULL, Entry, Notes, Summa
 from swapchain.formats.link_timeline import LinkTimeline
 from swapchain.formats.scenario_model import Fault, micros
 from swapchain.hardware.device import Device, LinkChanges
-from swapchain.hardware.rng import hash32, hash_wide, offset, seed_hash, threshold
+from swapchain.hardware.rng import below, hash32, hash_wide, offset, seed_hash, threshold
 from swapchain.hardware.trace import Trace
 from swapchain.planning.network import DirectedLink
 from swapchain.planning.planner import Planner
@@ -100,7 +100,7 @@ class _Noise:
 
     def extra_delay(self) -> i64:
         self._count += 1
-        return hash_wide(self._seed, self._count) % (self.jitter + 1) if self.jitter else i64(0)
+        return below(hash_wide(self._seed, self._count), self.jitter + 1) if self.jitter else i64(0)
 
 
 class Disk:

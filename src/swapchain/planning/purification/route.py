@@ -20,6 +20,9 @@ PAIRS: Final = 64  # after which a planner's rehearsal ends
 _EVENTS: Final = 10_000  # or after so many for each link
 _EVENTS_A_LINK_PAIR: Final = 10  # or so many for each that they should take. About 5 are needed
 FEWEST: Final = 8  # pairs, without which a rehearsal shows nothing
+_ROUNDING: Final = (
+    1e-9  # of fidelity. The ends round a pair's down, and then ask for a little more than its least
+)
 _WIDEST: Final = 16  # memories of an average half in a rehearsal. A wider circuit counts as several such
 _GOOD: Final = 0.125  # of its pairs, or half of the fewest. A scheme works if more are good enough
 ENOUGH: Final = 0.9  # of a scheme's pairs. If so many are good, no slower scheme is tried
@@ -51,7 +54,7 @@ class Trial:
         rehearsal.play(1, events // FEWEST)
         rehearsal.play(pairs if rehearsal.times else 0, events)
         times, least = rehearsal.times or [0], tree.requirements.min_fidelity
-        real = [lowest * rehearsal.real[i] for i, lowest in enumerate(rehearsal.lowest)]
+        real = [(lowest - _ROUNDING) * rehearsal.real[i] for i, lowest in enumerate(rehearsal.lowest)]
         good = [rehearsal.fidelities[i] for i, lowest in enumerate(real) if lowest > least]
         self.scheme: Final = scheme
         self.memories: Final = memories

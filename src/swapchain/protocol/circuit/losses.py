@@ -12,8 +12,8 @@ from mypy_extensions import i64
 from swapchain.noise import NodeNoise, PairState, RouteNoise
 from swapchain.protocol.circuit_messages import Losses
 
-_UNIT: Final = float(1 << 30)
-_MOST: Final = 1e6  # of one logarithm, so that no sum overflows
+_UNIT: Final = float(1 << 38)  # so that all roundings of a pair stay within the planner's margin
+_MOST: Final = 1e4  # of one logarithm, so that no sum overflows
 _LEAST_EIGENVALUE: Final = 1e-300
 _SLOWEST: Final = 1e14  # a time constant, so that any storage fits in a lease
 _LONGEST: Final = float(1 << 50)
