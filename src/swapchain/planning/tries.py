@@ -10,6 +10,7 @@ from typing import Final
 
 from mypy_extensions import mypyc_attr
 
+from swapchain.formats.scenario_model import micros
 from swapchain.planning.network import DirectedLink, Network, Path
 
 MOST_TRIES: Final = 65_535  # on one link of one chain: a trace numbers them in 16 bits
@@ -20,6 +21,8 @@ _QUICKER: Final = (
     128  # pairs that a memory of a circuit need make, at most, in one period of the slowest link
 )
 _SPARE: Final = 4  # or so many times its share of all that the slowest could make
+_RARE: Final = 8  # The time that a poor link takes for a pair counts as so many periods of a good one.
+_FRESH: Final = 1 / 16  # of a memory's time constant
 _GUESSES: Final = (1, 2, 4, 16, 64, 1024)  # at a chain's cost, as multiples of its cost with single tries
 
 
@@ -81,11 +84,23 @@ def circuit_hops(network: Network, path: Path) -> list[Hop]:
     slowest = min(max([hop.period for hop in hops]), network.shortest_lifetime(path))
     widths = [max(min(network.widest(hop.span.near), network.widest(hop.span.far)), 1) for hop in hops]
     widest = max(widths)
+    rarest = max([hop.period / max(hop.span.success * widths[i], 1e-30) for i, hop in enumerate(hops)])
+    slowest = max(slowest, int(min(rarest, float(_time_to_spare(network, path)))) // _RARE)
     for i, hop in enumerate(hops):
         period = int(slowest * hop.span.success) // max(_QUICKER, _SPARE * widest // widths[i])
         if hop.period < period:
             hops[i] = Hop(network, hop.span, 1, 1, hop.span.on_tick(period))
     return hops
+
+
+def _time_to_spare(network: Network, path: Path) -> int:
+    """For how long a half can wait for another link's pair, and be about as good. Only a policy knows its own."""
+    protocol = network.scenario.protocol
+    if protocol.policy:
+        return 0
+    decay = min([min(network.noise[node].t1, network.noise[node].t2) for node in path])
+    spare = int(min(float(network.shortest_lifetime(path)), _FRESH * decay))
+    return spare if protocol.cutoff_ms is None else min(spare, micros(protocol.cutoff_ms))
 
 
 def link_chance(span: DirectedLink, tries: int) -> float:

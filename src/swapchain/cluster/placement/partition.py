@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
+from math import inf
 from statistics import mean, median
 from typing import Final, NamedTuple
 
@@ -9,8 +10,9 @@ import pymetis
 
 from swapchain.cluster.map import Report
 from swapchain.errors import BadInput
-from swapchain.planning.network import Network
+from swapchain.planning.network import Network, Path
 from swapchain.planning.routes.router import Router
+from swapchain.planning.tries import circuit_hop
 
 SLACK: Final = 30
 _UNIT: Final = 100  # METIS takes whole weights
@@ -21,6 +23,7 @@ _GROWTH: Final = 0.35  # the power of its traffic by which a node's work grows
 _TURNS: Final = 0.2
 _MOST_TURNS: Final = 4.0  # times the mean; beyond that, a node has no event for most of them
 _IDLE: Final = 0.05
+_OVERASKED: Final = 4  # times as many requests as a route has pairs for can still keep its nodes busy
 # A share goes by a power of the speed at the made-up work. A machine that was slower than most tends to stay so. One
 # that was quicker has often just had a good moment, and would then set the pace.
 _SLOW_POWER, _QUICK_POWER = 1.0, 0.4
@@ -99,24 +102,35 @@ def _fractions(cores: list[float]) -> list[float]:
     return [(high - low) / 65536 for low, high in pairwise(edges)]
 
 
+def _most_pairs(network: Network, path: Path) -> float:
+    """That its poorest link could make in a second. Clients that wait for those do nothing meanwhile."""
+    spans = [span for span in network.along(path) if span.success]
+    hops = [circuit_hop(network, span) for span in spans]
+    return min((1e6 * network.memories[hop.span.near] * hop.chance / hop.period for hop in hops), default=inf)
+
+
 def traffic(network: Network) -> Traffic:
     """The requests in a second that pass each node and each link, if all took their quickest route."""
     scenario, router = network.scenario, Router(network)
-    clients: Counter[tuple[int, int]] = Counter()
+    duration_ms = scenario.duration_ms
+    clients: dict[tuple[int, int], float] = defaultdict(float)  # that ask at a time, on average
     rates: dict[tuple[int, int], float] = defaultdict(float)
     for row in scenario.demand:
-        clients[row.ask.src, row.ask.dst] += row.clients
-        rates[row.ask.src, row.ask.dst] += (
-            row.expected_arrivals(scenario.duration_ms) * 1000 / scenario.duration_ms
-        )
-    clients.update((row.ask.src, row.ask.dst) for row in scenario.arrivals)
+        start, stop = row.span_ms(duration_ms)
+        clients[row.ask.src, row.ask.dst] += row.clients * ((stop - start) / duration_ms)
+        rates[row.ask.src, row.ask.dst] += row.expected_arrivals(duration_ms) * 1000 / duration_ms
+    rows, pairs = Counter[tuple[int, int]](), Counter[tuple[int, int]]()
+    for ask in (arrival.ask for arrival in scenario.arrivals):
+        rows[ask.src, ask.dst] += 1
+        pairs[ask.src, ask.dst] += ask.pairs
     visits = [0.0] * len(network.names)
     crossings: dict[tuple[int, int], float] = defaultdict(float)
-    for (src, dst), count in sorted(clients.items()):
-        path = router.fastest(src, dst)
-        rate = rates[src, dst] + (
-            count * 1e6 / (network.crossing(path) + network.crossing(path[::-1]) + network.base_timeout / 5)
-        )
+    for ends in sorted(clients.keys() | rows.keys()):
+        path = router.fastest(*ends)
+        each = 1e6 / (network.crossing(path) + network.crossing(path[::-1]) + network.base_timeout / 5)
+        asked = clients[ends] * each + min(rows[ends] * each, pairs[ends] * 1000 / duration_ms)
+        if not (rate := rates[ends] + min(asked, _OVERASKED * _most_pairs(network, path))):
+            continue
         for node in path:
             visits[node] += rate
         for link in pairwise(path):

@@ -170,7 +170,7 @@ class LinkPairs(SideListener):
         if not self.stock:
             return NEVER
         if self.plan.port.down:
-            return now + self.context.network.base_timeout
+            return now + self.context.monitors[self.plan.port.neighbour].rest(now)
         if len(self.halves) < self.stock:
             return now
         return int(self.halves[-self.stock].loaded) + int(_FRESH * self._stock_age)

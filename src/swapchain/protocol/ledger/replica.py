@@ -27,6 +27,7 @@ from librt.strings import BytesWriter
 from mypy_extensions import i64
 
 from swapchain.formats.entries import Epoch
+from swapchain.protocol.backoff import backed_off
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER, Outlines
 from swapchain.protocol.ledger.repair_messages import (
@@ -294,7 +295,11 @@ class LedgerReplica:
         return now < self._quick_until or self.reconciling()
 
     def _timeout(self, now: i64) -> i64:
-        """How long to wait for an answer. It doubles with each retry, up to a limit."""
+        """How long to wait for an answer."""
+        return backed_off(self._usual_timeout(now), now - self.waiting_since if self._retries else i64(0))
+
+    def _usual_timeout(self, now: i64) -> i64:
+        """It doubles with each retry, up to a limit."""
         if not self._quick(now) and not self._retries and not self._lacks_answer():
             return self.patience + (_WORD_WAITS - 1) * self.linger
         if not self._quick(now):

@@ -31,6 +31,7 @@ from swapchain.formats.entries import (
 )
 from swapchain.protocol.agreement.end import PairEnd
 from swapchain.protocol.applications import Applications
+from swapchain.protocol.backoff import backed_off
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import MAX_STAMP_LEAD, stamp_of
 from swapchain.protocol.identity_map import IdentityMap
@@ -130,6 +131,7 @@ class Sequencer(PeerState):
         self._watermark: Watermark | None = None  # the latest, until the entries that it counts have come
         self._complete_until: i64 = 0  # Every pair that opened at the follower before then has been reported.
         self._next_poll: i64 = 0
+        self._polled_from: i64 = NEVER  # since when a poll has been due, and has had no answer
         self._send: Final = send
         # The pairs that an earlier incarnation may have opened: by chain, the request.
         self._in_doubt: dict[int, int] = {}
@@ -194,7 +196,8 @@ class Sequencer(PeerState):
 
     def on_watermark(self, now: i64, watermark: Watermark) -> None:
         self._apply_watermark()
-        self._watermark = watermark
+        self._watermark, self._polled_from = watermark, NEVER
+        self._next_poll = min(self._next_poll, now + self.ledger.patience)
         self._review(now)
 
     def fail(self, now: i64, job: Job, reason: i64) -> None:
@@ -327,9 +330,11 @@ class Sequencer(PeerState):
                 self._end_or_wait(now, job)
             else:
                 self._close(now, job, 0)
-        if self._is_due(now, max(min(poll_at, self._watermark_wanted), self._next_poll)):
+        poll_at = min(poll_at, self._watermark_wanted)
+        self._polled_from = min(self._polled_from, now) if poll_at <= now else i64(NEVER)
+        if self._is_due(now, max(poll_at, self._next_poll)):
             self._send(now, self.peer, Poll())
-            self._next_poll = now + self.ledger.patience
+            self._next_poll = now + backed_off(self.ledger.patience, now - self._polled_from)
             self._review_by(self._next_poll)
 
     def _review_unreported(self, now: i64) -> i64:

@@ -16,6 +16,7 @@ from swapchain.formats.entries import (
 )
 from swapchain.planning.planner import Planner
 from swapchain.protocol.applications import Applications
+from swapchain.protocol.backoff import backed_off
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.job import Job
@@ -162,9 +163,13 @@ class Intake:
         elif broken and self._failover.may_be_pause(now, route_set.usual_route.nodes, request.deadline):
             return False
         elif broken:
-            reason, retry, note = UNREACHABLE, 2 * base_timeout, "every route that would fit is broken"
+            retry = backed_off(
+                2 * base_timeout, now - self._failover.broken_since(route_set.usual_route.nodes)
+            )
+            reason, note = UNREACHABLE, "every route that would fit is broken"
         elif now - peer_state.ledger.waiting_since > 4 * peer_state.ledger.patience + 8 * base_timeout:
-            reason, retry, note = UNREACHABLE, 2 * base_timeout, _SILENT
+            retry = backed_off(2 * base_timeout, now - peer_state.ledger.waiting_since)
+            reason, note = UNREACHABLE, _SILENT
         else:
             return False
         schedule_of(peer_state).admission.reset(now)

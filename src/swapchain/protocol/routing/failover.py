@@ -14,9 +14,10 @@ from mypy_extensions import i64, mypyc_attr
 from swapchain.planning.routes.backup_routes import disjoint_route
 from swapchain.planning.routes.router import Avoid, Path, Router, touches
 from swapchain.planning.schedule import Window
+from swapchain.protocol.backoff import backed_off
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identity_map import IdentityMap
-from swapchain.protocol.interfaces import Timer
+from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.messages import Routed, route_along
 from swapchain.protocol.peer_messages import LinkDown, PeerMessage, encode_peer_message
 from swapchain.protocol.route_place import RoutePlace
@@ -147,7 +148,7 @@ class Failover(Timer):
         link, network = (path[-2], path[-1]), self._network
         is_new = link not in self._down_links
         round_trip = network.crossing(path) + network.crossing(path[::-1])
-        self._down_links[link] = (now + 3 * self._interval + round_trip, path)
+        self._down_links[link] = (now + 3 * self._pause(now, self._since.get(link, now)) + round_trip, path)
         if is_new:
             self._since[link] = now
             self._changed(link)
@@ -174,8 +175,12 @@ class Failover(Timer):
 
     def may_be_pause(self, now: i64, path: Path, deadline: i64) -> bool:
         """Whether a path has only just broken, and a request with this deadline could sit out a short outage."""
+        return now < self.broken_since(path) + 2 * self._interval < deadline
+
+    def broken_since(self, path: Path) -> i64:
+        """NEVER if it is not known to be broken."""
         since = [time for link, time in self._since.items() if touches(path, frozenset([link]))]
-        return bool(since) and now < min(since) + 2 * self._interval < deadline
+        return min(since, default=NEVER)
 
     def on_timer(self, now: i64) -> None:
         for link, (lapses, path) in list(self._down_links.items()):
@@ -184,7 +189,11 @@ class Failover(Timer):
             else:
                 self._forget(link)
         if self._down_links:
-            self._context.runtime.set_timer(self, now + self._interval)
+            self._context.runtime.set_timer(self, now + self._pause(now, max(self._since.values())))
+
+    def _pause(self, now: i64, since: i64) -> i64:
+        """Between two probes of a link that went down then."""
+        return backed_off(self._interval, now - since)
 
     def _forget(self, link: tuple[int, int]) -> None:
         del self._down_links[link], self._since[link]

@@ -14,6 +14,7 @@ from mypy_extensions import i64
 from swapchain.hardware.rng import hash_wide
 from swapchain.planning.booking.pace import AHEAD, DECLINES_WITH_HINT, OLDEST
 from swapchain.planning.booking.route import Route
+from swapchain.protocol.backoff import backed_off
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities, stamp_of
 from swapchain.protocol.interfaces import NEVER, Timer
@@ -428,6 +429,6 @@ class ChainScheduler(Timer):
         if not booking.route_set.fits and booking.route_set.scheduled:
             self._between_passes.append(booking)
             return
-        if not len(self._stranded):
-            self._stranded_until = now + self._base_timeout
+        until = now + backed_off(self._base_timeout, now - booking.queued)
+        self._stranded_until = min(self._stranded_until, until) if len(self._stranded) else until
         self._stranded, self.idle = append(self._stranded, booking), False

@@ -9,6 +9,7 @@ from typing import Final
 from mypy_extensions import i64
 
 from swapchain.planning.network import Network
+from swapchain.protocol.backoff import backed_off
 from swapchain.protocol.interfaces import NEVER, LinkPort, Runtime, Timer
 from swapchain.protocol.messages import Ping
 from swapchain.protocol.transport.link_delay import LinkDelay
@@ -47,6 +48,10 @@ class LinkMonitor(Timer):
         """By how much messages to the neighbour, and from it, take longer than the map says."""
         return self._extra_out, self._back.extra
 
+    def rest(self, now: i64) -> i64:
+        """The longest that anybody waits between two looks at the link, which is down."""
+        return backed_off(self._rest, now - self._down_since)
+
     def suspect(self, now: int) -> None:
         if self.due == NEVER:
             self._missed = 0
@@ -73,7 +78,7 @@ class LinkMonitor(Timer):
         self._missed += 1
         self._ping(now)
         if self._port.down:
-            wait = min(max((now - self._down_since) // _OUTAGE_DIVISOR, self._pause // 2), self._rest)
+            wait = min(max((now - self._down_since) // _OUTAGE_DIVISOR, self._pause // 2), self.rest(now))
         else:
             wait = self._patience() if self._missed == _PINGS else self._pause
         self._answer_due = now + wait + self._pause
@@ -82,6 +87,8 @@ class LinkMonitor(Timer):
             self.on_down(now, self._port.neighbour)
 
     def on_ping(self, now: int, ping: Ping) -> None:
+        if self._port.down:  # however long it has been so, it may work now
+            self._runtime.set_timer_by(self, now + self._rest)
         if ping.restarted:  # an outage that is over, and that may have been too short to notice
             if not self._port.down and self.on_down is not None:
                 self.on_down(now, self._port.neighbour)
