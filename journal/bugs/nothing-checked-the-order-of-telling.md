@@ -14,6 +14,6 @@ We made a second model because `ledger.pml` has millions of states already.
 Our first check in the explorer could not fail, since it looked at the sites after the run had killed them. We noticed only because the auditor found the planted bug and it did not.
 The new cases take ranges of seeds and not a share of the draw, so that all other seeds keep their cases.
 
-**Cost.** Two more look-ups in the audit, over outside requests only. A folder in which an earlier release met the bug now fails its audit, as it should.
+**Cost.** Two more look-ups in the audit, over outside requests only. A folder in which an earlier release met the bug now fails its audit, until this release has started on it and mended the site.
 
 **Tests.** `tests/ledger/test_order_is_checked.py`, and the last two of `tests/ledger/test_ledger_model.py`.

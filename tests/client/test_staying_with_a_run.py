@@ -74,7 +74,7 @@ def test_neither_a_client_nor_its_cursor_goes_on_in_another_run(quiet):
 
 
 def test_only_the_cursors_from_before_a_restored_backup_go_on(quiet):
-    """The request is open in the backup, so both histories end it at the same cursor."""
+    """The request is open in the backup, so both histories end it."""
 
     def finish():
         quiet.do("up", "--out", quiet.out, "--speed", "auto")

@@ -1,6 +1,7 @@
 """What a connection is told of the past, and which cursors it may resume from."""
 
 import pytest
+from rigs.gateway.histories import history
 from rigs.gateway.lab import VERDICTS
 
 from swapchain.client_protocol import messages
@@ -22,10 +23,7 @@ def test_a_cursor_that_the_other_site_has_just_given_out_is_good(lab):
     ]
 
 
-NUMBER_ALONE = pytest.mark.xfail(reason="a cursor without `last` names no history", strict=True)
-
-
-@pytest.mark.parametrize("named", [True, pytest.param(False, marks=NUMBER_ALONE)])
+@pytest.mark.parametrize("named", [True, False])
 def test_a_cursor_is_refused_once_another_history_has_grown_as_long(make_lab, named):
     lab = make_lab("fault=[{at_ms=300, do='wipe', nodes=['aspen', 'fern'], for_ms=100}]")
     before = lab.connect("aspen")
@@ -42,6 +40,33 @@ def test_a_cursor_is_refused_once_another_history_has_grown_as_long(make_lab, na
     )
     assert not stale.all(*VERDICTS) and stale.nth("refused")["reason"] == "history_lost"
     assert good.nth("ended") == since.nth("ended")
+
+
+@pytest.mark.parametrize("loss", ["do='wipe'", "do='rollback', to_ms=150"])
+@pytest.mark.parametrize("forgetful", [None, "aspen", "fern"])
+def test_no_number_is_given_again_after_both_disks_are_lost(make_lab, loss, forgetful):
+    """Twice over, if either site remembers. The last restart loses nothing, and builds an index anew."""
+    losses = [f"{{at_ms={at}, {loss}, nodes=['aspen', 'fern'], for_ms=100}}" for at in (400, 800)]
+    lab = make_lab(
+        f"fault=[{', '.join(losses)}, {{at_ms=1200, do='kill', nodes=['aspen', 'fern'], for_ms=100}}]"
+    )
+    told = []
+    for key, pairs in enumerate([40, 5, 5, 1]):
+        lab.wait(max(400 * key + 160 - lab.now_ms, 0))
+        clients = lab.connect("aspen"), lab.connect("fern")
+        request = clients[0].call("submit", peer="fern", key=str(key), kind="measure", pairs=pairs)["request"]
+        lab.until(lambda: all(any(e["request"] == request for e in each.all("ended")) for each in clients))  # noqa: B023
+        assert history(clients[0]) == history(clients[1])
+        told += [each for each in clients[0].all("delivered") if each["request"] == request]
+        lab.wait(400 * key + 450 - lab.now_ms)
+        for site in lab.network.endpoints:
+            if lab.network.names[site] == forgetful:
+                lab.folder.trace(site).with_suffix(".numbers").unlink(missing_ok=True)
+            lab.folder.trace(site).with_suffix(".history").unlink(missing_ok=True)
+    for number in "position", "cursor":
+        numbers = [each[number] for each in told]
+        assert numbers == sorted(set(numbers))
+    assert told[-1]["position"] == told[-2]["position"] + 1
 
 
 def test_unfinished_requests_are_introduced_at_the_clients_pace(lab, monkeypatch):

@@ -75,6 +75,7 @@ CANCEL_TAG: Final = 3
 DELIVERED_TAG: Final = 4
 VOID_TAG: Final = 5
 ENDED_TAG: Final = 6
+JUMP_TAG: Final = 7
 
 
 class Epoch(Struct, array_like=True, gc=False, tag=EPOCH_TAG):
@@ -154,7 +155,14 @@ class Ended(Struct, array_like=True, gc=False, tag=ENDED_TAG):
     reason: int
 
 
-Entry = Epoch | Request | Opened | Cancel | Delivered | Void | Ended
+class Jump(Struct, array_like=True, gc=False, tag=JUMP_TAG):
+    """Both disks have lost verdicts that outside clients had been told. Later ones must not get their numbers."""
+
+    place: int  # its own, in the sequencer's stream
+    least: int  # position and cursor from here on
+
+
+Entry = Epoch | Request | Opened | Cancel | Delivered | Void | Ended | Jump
 
 
 SUMMARIES: Final = 2  # in place of a stream's number: a site's own latest `Summary` of the ledger, at place 0
@@ -193,6 +201,7 @@ class Summary(Struct, array_like=True, gc=False):
     # It has the request of each verdict and cancel that it covers. Releases before 0.7.0 could miss an outside request,
     # and then got it wrong in every later summary too.
     in_order: bool = False
+    jumps: tuple[Jump, ...] = ()
 
 
 NOTES_PEER: Final = ID_NODES - 1  # a site's `Notes` are filed as its summary of a ledger with this number

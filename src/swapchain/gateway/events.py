@@ -1,5 +1,6 @@
 """Turns what a site is told of outside requests into events: for the request index and the subscriptions."""
 
+from collections.abc import Sequence
 from hashlib import blake2b
 from typing import Final, cast
 
@@ -38,11 +39,14 @@ class EventPublisher:
         self._numbering = numbering
         self.subscriptions: dict[str, list[Subscription]] = {}  # by application
         self._least = 0  # position and cursor of the next verdict
+        self.highest = 0  # position or cursor that was given since this was last set
         index.last_jump = numbering.last_jump
 
-    def reach(self, me: int, verdicts: Stream, place: int) -> None:
-        """The next verdict is the one at that place of the sequencer's stream."""
+    def reach(self, me: int, verdicts: Stream, place: int, jumps: Sequence[entries.Jump]) -> None:
+        """The next verdict is the one at that place of the sequencer's stream, which has these `jumps`."""
         self._least = self._numbering.jump_before(me, verdicts, place)
+        for jump in jumps:
+            self._least = max(self._least, jump.least if jump.place < place else 0)
 
     def unfinished(self, request: int) -> Unfinished:
         return self.index.unfinished[self._numbering.name(request)]
@@ -73,6 +77,7 @@ class EventPublisher:
         peer, name = its.topic.peer, self._numbering.name(chain)
         position = self.index.skip_to(peer, position, max(self._least, self._numbering.least_position(chain)))
         its.status.delivered += 1
+        self.highest = max(self.highest, position)
         event = Delivered(its.request, peer, 0, name, position, GRADES[grade], pair.fidelity)
         if grade == MEASURED:
             basis, event.bit = result(pair, follower)
@@ -101,6 +106,7 @@ class EventPublisher:
         """
         cursor, history = self.index.latest(its.topic)
         verdict.cursor = its.status.cursor = max(cursor + 1, self._least)
+        self.highest = max(self.highest, verdict.cursor)
         digest = _DIGEST.copy()
         digest.update(_pack((history if cursor else self._run, its.request, its.key, facts)))
         verdict.history = digest.hexdigest()

@@ -63,6 +63,11 @@ class Ledgers:
                 clear[stream.number] += 1
         return True
 
+    def jumps(self, peer: str) -> list[int]:
+        """The numbers to which that ledger has jumped after losses of both disks."""
+        peer_state = self._endpoint.peer_states.get(self.peers[peer])
+        return [] if peer_state is None else [jump.least for jump in peer_state.jumps]
+
     def most_untold(self, topic: Topic) -> int:
         """By how many cursors the peer may be ahead: it tells a verdict before this site hears that it has it."""
         peer_state = self._endpoint.peer_states.get(self.peers[topic.peer])

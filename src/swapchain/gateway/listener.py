@@ -20,9 +20,11 @@ from swapchain.gateway.reception import Reception
 from swapchain.gateway.replay import ReplayPositions, replay_ledger
 from swapchain.gateway.requests import RequestHandler
 from swapchain.gateway.shown_pairs import ShownPairs
+from swapchain.gateway.told_numbers import ToldNumbers
 from swapchain.protocol.applications import Pair
 from swapchain.protocol.identities import is_made_by, stamp_of
 from swapchain.protocol.ledger.replay import fits
+from swapchain.protocol.ledger.stream import Stream
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.runtime.node_runtime import NodeRuntime
 
@@ -53,6 +55,7 @@ class SiteListener:
         )  # the pairs, and then the ends
         self._missed: list[tuple[int, int]] = []  # in a replay, the requests that no incarnation has counted
         self._shown = when_it_works(lambda: ShownPairs(trace.with_suffix(".shown"), endpoint, notes))
+        self._numbers = when_it_works(lambda: ToldNumbers(trace.with_suffix(".numbers"), endpoint))
         notes.riders = self._riders
 
     def _riders(self) -> Notes | None:
@@ -61,6 +64,7 @@ class SiteListener:
     def close(self) -> None:
         self._positions.close()
         self._shown.close()
+        self._numbers.close()
 
     def refused(self, now: int, peer: int, request: Request, reason: int, retry: int, note: str) -> None:
         self._handler.on_refused(peer, request, Refusal(REASONS[reason], note, retry / 1000 or None))
@@ -90,11 +94,13 @@ class SiteListener:
         self._shown.on_verdict(peer, request, pair.chain)
         self._reach(peer)
         self._publisher.delivered(pair, position, self._me > peer)
+        self._note_told(peer)
 
     def voided(self, now: int, peer: int, request: int, chain: int) -> None:
         self._shown.on_verdict(peer, request, chain)
         self._reach(peer)
         self._publisher.voided(request, chain)
+        self._note_told(peer)
 
     def cancelled(self, now: int, peer: int, request: int) -> None:
         self._handler.on_cancelled(peer, request)
@@ -103,6 +109,7 @@ class SiteListener:
         self._shown.on_ended(peer, request)
         self._reach(peer)
         self._publisher.ended(request, outcome, reason)
+        self._note_told(peer)
         self._handler.on_ended(peer, request)
         if is_made_by(request, self._me, len(self._names)):
             self._note_end(peer, request, outcome)
@@ -118,10 +125,20 @@ class SiteListener:
 
     def _reach(self, peer: int) -> None:
         """A replay says for itself where it is."""
-        if self._numbering.last_jump and peer not in self._ledgers.not_replayed:
-            ledger = self._endpoint.peer_states[peer].ledger
-            verdicts = ledger.own if self._me < peer else ledger.copy
-            self._publisher.reach(self._me, verdicts, verdicts.told - 1)
+        if peer not in self._ledgers.not_replayed:
+            verdicts, self._publisher.highest = self._verdicts(peer), 0
+            self._publisher.reach(
+                self._me, verdicts, verdicts.told - 1, self._endpoint.peer_states[peer].jumps
+            )
+
+    def _note_told(self, peer: int) -> None:
+        if self._publisher.highest and peer not in self._ledgers.not_replayed:
+            verdicts = self._verdicts(peer)
+            self._numbers.note(peer, verdicts.told - len(verdicts.epochs), self._publisher.highest)
+
+    def _verdicts(self, peer: int) -> Stream:
+        ledger = self._endpoint.peer_states[peer].ledger
+        return ledger.own if self._me < peer else ledger.copy
 
     def message(self, now: int, peer: int, data: bytes) -> None:
         self._mail.on_packet(now, peer, data)
@@ -145,6 +162,7 @@ class SiteListener:
             self._names[peer], lambda each: fits(each, ledger.own, ledger.copy)
         )
         if peer_state.notifier.outside:
+            self._publisher.highest = 0
             mark = mark or Mark(Summary() if start.outside else start, {})
             replay_ledger(
                 now,
@@ -160,6 +178,8 @@ class SiteListener:
             if mark.summary.lengths < start.lengths:  # the index was behind, and need not be built again
                 peer_state.owe_summary()
         self._ledgers.on_replayed(peer)
+        if peer_state.notifier.outside:
+            self._note_told(peer)
         for request, outcome in self._missed:
             self._site.tally.add_missed_outcome(outcome, now - stamp_of(request))
             self._note_end(peer, request, outcome)

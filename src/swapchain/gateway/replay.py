@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import cast
 
 from swapchain.files.space import extend, when_it_works
-from swapchain.formats.entries import DELIVERED, Delivered, Ended, Request, Summary, Void
+from swapchain.formats.entries import DELIVERED, Delivered, Ended, Jump, Request, Summary, Void
 from swapchain.gateway.events import EventPublisher
 from swapchain.gateway.index_file import Mark
 from swapchain.protocol.interfaces import Runtime
@@ -122,13 +122,15 @@ def replay_ledger(
 
     for each in start.requests:
         reopen(each.request, each.pairs)
-    position, telling = start.position, False
+    position, telling, jumps = start.position, False, list(start.jumps)
     for _, place, entry in Replay(own, copy, me, start, nodes).entries():
         if isinstance(entry, Request):
             reopen(entry, 0)
+        elif isinstance(entry, Jump):
+            jumps.append(entry)
         elif isinstance(entry, (Delivered, Void, Ended)) and (job := jobs.get(entry.request)):
             outside = not job.serial
-            publisher.reach(me, verdicts, place)
+            publisher.reach(me, verdicts, place, jumps)
             if isinstance(entry, Delivered):
                 # A site hears of pairs without a gap, so from the first outside pair that it has not been told
                 # of, it is told of the built-in clients' too.

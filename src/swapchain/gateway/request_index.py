@@ -167,10 +167,11 @@ class RequestIndex:
         rows = self.verdicts(topic, cursor - 1, 1) if cursor else None
         return _decode_verdict(rows[0][2]) if rows and rows[0][0] == cursor else None
 
-    def may_come(self, topic: Topic, cursor: int, verdicts: int) -> bool:
-        """Whether one of the topic's next so many verdicts may get that cursor."""
+    def may_come(self, topic: Topic, cursor: int, verdicts: int, jumps: list[int]) -> bool:
+        """Whether one of the topic's next so many verdicts may get that cursor, in a ledger with those `jumps`."""
         last = self.latest(topic)[0]
-        return last < cursor and any(0 <= cursor - first < verdicts for first in (last + 1, self.last_jump))
+        firsts = [last + 1, self.last_jump, *jumps]
+        return last < cursor and any(0 <= cursor - first < verdicts for first in firsts)
 
     def has_more(self, topic: Topic, after: int, most: int) -> bool:
         """Whether over so many verdicts follow that cursor. Across a jump, only a few thousand are counted."""

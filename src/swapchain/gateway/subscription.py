@@ -222,7 +222,7 @@ class Subscription:
             why = "the ledger has other events up to there"
         elif not last and self._index.verdict_at(topic, cursor + 1):  # just before a jump
             return True
-        elif self._index.may_come(topic, cursor, self._ledgers.most_untold(topic)):
+        elif self._index.may_come(topic, cursor, self._ledgers.most_untold(topic), self._ledgers.jumps(peer)):
             return False
         else:
             end = self._index.latest(topic)[0]

@@ -15,6 +15,7 @@ from swapchain.formats.entries import (
     DELIVERED_TAG,
     ENDED_TAG,
     EPOCH_TAG,
+    JUMP_TAG,
     OPENED_TAG,
     REQUEST_TAG,
     Delivered,
@@ -85,7 +86,7 @@ def corrected(bit: i64, basis: i64, correction: i64) -> i64:
 def pack(entry: Entry) -> PackedEntry:
     data: bytes = _encode(entry)
     tag = read_i8(data, 1)
-    if tag in (EPOCH_TAG, REQUEST_TAG):
+    if tag in (EPOCH_TAG, REQUEST_TAG, JUMP_TAG):
         return PackedEntry(data, 0, 0)
     about = cast("Opened | Delivered | Void", entry)
     return PackedEntry(data, about.request, 0 if tag in (CANCEL_TAG, ENDED_TAG) else about.chain)

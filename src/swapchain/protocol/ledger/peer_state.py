@@ -15,6 +15,7 @@ from swapchain.formats.entries import (
     DELIVERED_TAG,
     ENDED_TAG,
     EPOCH_TAG,
+    JUMP_TAG,
     OPEN,
     OPENED_TAG,
     REQUEST_TAG,
@@ -22,6 +23,7 @@ from swapchain.formats.entries import (
     Cancel,
     Delivered,
     Ended,
+    Jump,
     Mailing,
     Opened,
     Request,
@@ -116,6 +118,9 @@ class PeerState(Timer):
         self._judged: set[int] = set()  # the chains that had a verdict and no report at the restart
         # The pairs that an earlier incarnation showed to a client without a verdict.
         self.shown: list[Shown] = []
+        # How far outside clients had been told by then: the sequencer's entries but for epochs, and the highest number.
+        self.told: tuple[int, int] = (0, 0)
+        self.jumps: list[Jump] = []
         if ledger.summary is not None:  # The site's count of delivered requests need not wait for the replay.
             self.notifier.set_delivered(ledger.summary.delivered)
 
@@ -169,6 +174,8 @@ class PeerState(Timer):
         self._summarised, self.summary_owed, self.writing_summary = own.told + copy.told, False, True
         summary = self.notifier.summarise(own, copy) if self.ready else self.ledger.summary or Summary()
         marked = self._context.boot if self.ready or self._reconciled >= 0 else summary.marked
+        if self.ready and self.jumps:
+            summary.jumps = tuple([jump for jump in self.jumps if jump.place < summary.lengths[0]])
         return replace(summary, marked=marked, mailing=self.mailing)
 
     def has_untold(self, key: str) -> bool:
@@ -193,7 +200,7 @@ class PeerState(Timer):
         self.mark_dirty()
         return job
 
-    def append(self, now: i64, entry: Cancel | Void | Ended, urgent: bool = False) -> None:
+    def append(self, now: i64, entry: Cancel | Void | Ended | Jump, urgent: bool = False) -> None:
         self.append_packed(now, pack(entry), urgent)
 
     def append_packed(self, now: i64, packed: PackedEntry, urgent: bool) -> None:
@@ -315,6 +322,8 @@ class PeerState(Timer):
                 self.on_report(now, packed)
         elif packed.tag == CANCEL_TAG:
             self.on_cancel(now, cast(Cancel, packed.entry()))
+        elif packed.tag == JUMP_TAG:
+            self.jumps.append(cast(Jump, packed.entry()))
         elif packed.tag != EPOCH_TAG:
             self._verdict(now, packed)
 
@@ -382,7 +391,7 @@ class PeerState(Timer):
         ledger.own.told, ledger.copy.told = ledger.own.length, self._read
         stored = ledger.summary
         start = stored if stored is not None and fits(stored, ledger.own, ledger.copy) else Summary()
-        notifier.position, notifier.outside = start.position, start.outside
+        notifier.position, notifier.outside, self.jumps = start.position, start.outside, list(start.jumps)
         notifier.set_delivered(start.delivered)
         for each in start.requests:
             job = self._reopen(now, each.request, is_made_by(each.request.id, me, nodes), each.index)
@@ -395,11 +404,15 @@ class PeerState(Timer):
                 packed = pack(entry)
                 self._verdict(now, packed)
                 notifier.verdict(now, packed, False)
+            elif isinstance(entry, Jump):
+                self.jumps.append(entry)
         for job in self.jobs.values():
             self._await_disk(job)
             job.told_accepted = True
         self.ready, self._judged, notifier.unmatched = True, set(replay.unmatched.verdicts), replay.unmatched
         self.listener.on_replayed(now, self.jobs.values())
+        if self.me < self.peer:
+            self._jump_past_the_lost(now)
         self.on_reconciled()
         for chain, request in replay.unmatched.unanswered():
             self.on_unanswered(now, pack(Opened(chain, request, 0, 0)))
@@ -411,6 +424,15 @@ class PeerState(Timer):
         if self.summary_due():
             self.owe_summary()
         notifier.caught_up(now, start)
+
+    def _jump_past_the_lost(self, now: i64) -> None:
+        """At the sequencer, if either site has told its clients more than the reconciled ledger holds."""
+        old, own = self.ledger.peers_old_leases, self.ledger.own
+        theirs = (0, 0) if old is None else old.told
+        least = max(self.told[1], theirs[1]) + 2  # since a client may resume from the number before a jump
+        is_known = bool(self.jumps) and self.jumps[-1].least == least
+        if max(self.told[0], theirs[0]) > own.length - len(own.epochs) and not is_known:
+            self.append(now, Jump(own.length, least), True)
 
     def _reopen(self, now: i64, request: Request, mine: bool, index: i64) -> Job:
         job = self._open_job(now, pack(request), mine, index)

@@ -44,18 +44,20 @@ class OldLeases(Struct, array_like=True, gc=False):
     shown: list[Shown] = []  # by this end's own earlier incarnations
     number: int = 0  # they are sent in parts. These are the number of this one, and how many follow
     more: int = 0
+    told: tuple[int, int] = (0, 0)  # as in `PeerState`
 
     def part(self, number: int) -> "OldLeases":
         last = max(len(self.unopened) - 1, len(self.shown) - 1, 0) // _PER_PART
         number = min(number, last)
         begin, end = number * _PER_PART, (number + 1) * _PER_PART
         unopened = dict(islice(self.unopened.items(), begin, end))
-        return OldLeases(self.end, unopened, self.shown[begin:end], number, last - number)
+        return OldLeases(self.end, unopened, self.shown[begin:end], number, last - number, self.told)
 
 
 def whole(parts: list[OldLeases]) -> OldLeases:
     unopened = {chain: request for part in parts for chain, request in part.unopened.items()}
-    return OldLeases(parts[0].end, unopened, [each for part in parts for each in part.shown])
+    shown = [each for part in parts for each in part.shown]
+    return OldLeases(parts[0].end, unopened, shown, told=parts[0].told)
 
 
 class LedgerRepair(Struct, array_like=True, gc=False):

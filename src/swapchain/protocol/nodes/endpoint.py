@@ -372,7 +372,7 @@ class Endpoint(RelayNode):
                 role.fail(now, records.UNWANTED)
         end = max(now + 1, self._circuit_manager.on_peer_restarted(now, peer))
         end = max(end, self._pair_manager.note_leases(peer, unopened))
-        peer_state.ledger.old_leases = OldLeases(end, unopened, list(peer_state.shown))
+        peer_state.ledger.old_leases = OldLeases(end, unopened, list(peer_state.shown), told=peer_state.told)
 
     def _on_reconciling(self, now: i64, ledger: LedgerReplica) -> None:
         self.scheduler.on_peer_stage(now, ledger.peer, ledger.peer_restoring())
