@@ -12,10 +12,10 @@ from rigs.cluster.rig import HANG_TIMEOUT
 from rigs.cluster.steady_clients import SteadyClients, assert_known
 
 from swapchain.client import Delivered, Opened, Refusal, connect
-from swapchain.cluster import continuity
 from swapchain.cluster.backup import archive
 from swapchain.cluster.clock import high_water_mark
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
+from swapchain.storage import witness
 
 
 def delivered_pairs(site, request):
@@ -141,9 +141,9 @@ def test_two_folders_that_were_restored_together_share_no_position(lab, monkeypa
 def test_a_clock_that_is_behind_or_stands_still_gives_no_jump_twice(monkeypatch):
     run, jumps = secrets.token_hex(), []
     for seconds in 1_800_000_000, 1_800_000_000, 1_700_000_000:
-        monkeypatch.setattr(continuity, "time_ns", lambda seconds=seconds: seconds * 10**9)
-        jumps.append(continuity.next_jump(run, 0, True))
-    jumps.append(continuity.next_jump("on another machine", jumps[-1], False))
+        monkeypatch.setattr(witness, "time_ns", lambda seconds=seconds: seconds * 10**9)
+        jumps.append(witness.next_jump(run, 0, True))
+    jumps.append(witness.next_jump("on another machine", jumps[-1], False))
     assert jumps[0] == 1_800_000_000 * 10**6
     assert all(later >= earlier + 10**10 for earlier, later in pairwise(jumps))
 

@@ -1,47 +1,18 @@
-"""Whether a machine's folder is as its last start left it, and the number to which clients' numbers jump if it is not.
+"""Whether a machine's folder is as its last start left it. If it may not be, clients' numbers jump.
 
-A block-level snapshot looks just like its original. So sites and holders also note their last writes outside the
-folder, in this machine's memory. A folder that is behind them has been set back. A reboot leaves no proof.
-The notes are kept for each jump, since the folders of two histories may take turns on one machine.
+A block-level snapshot looks just like its original. So sites and holders also note their last writes with a `Witness`,
+outside the folder. A folder that is behind those notes has been set back. A reboot leaves no proof.
 """
 
-import fcntl
-import os
-from collections.abc import Iterator
-from contextlib import closing, contextmanager, suppress
-from hashlib import blake2b
-from time import time_ns
-from typing import Final
+from contextlib import closing, suppress
 
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.cluster.copies.sources import open_to_read, unless_damaged
 from swapchain.files.presence import exists
 from swapchain.formats.folder import RunFolder
 from swapchain.storage.last_write import LastWrite
+from swapchain.storage.witness import Witness
 from swapchain.storage.write_log import LogReader
-
-_MEMORY: Final = "/dev/shm"
-_APART: Final = 10**10  # two jumps that one machine makes for one run. A ledger takes weeks to count so far
-_CELL: Final = 8  # bytes
-
-
-class Witness:
-    """The time of each site's last write. Where the machine's memory takes no file, it knows nothing."""
-
-    def __init__(self, run: str, last_jump: int, rank: int, of_copies: bool = False) -> None:
-        self._name = f"{run} {last_jump} {rank}" + " copies" * of_copies
-        self._file: int | None = None
-
-    def note(self, site: int, time: int) -> None:
-        with suppress(OSError):
-            if self._file is None:
-                self._file = _open(self._name, os.O_CREAT)
-            _write(self._file, site, time)
-
-    def times(self, sites: list[int]) -> dict[int, int]:
-        with suppress(OSError), _opened(self._name, 0) as file:
-            return {site: time for site in sites if (time := _read(file, site))}
-        return {}
 
 
 def is_unproven(folder: RunFolder, sites: list[int], witness: Witness) -> bool:
@@ -55,48 +26,12 @@ def is_unproven(folder: RunFolder, sites: list[int], witness: Witness) -> bool:
     return mark.copied or mark.is_of_another_boot or next(behind, None) is not None
 
 
-def next_jump(run: str, last_jump: int, is_likely: bool) -> int:
-    """The wall time, but well beyond the earlier ones. One that `is_likely` to be made counts among those at once."""
-    jump = time_ns() // 1000
-    jump = jump if jump > last_jump else last_jump + _APART
-    with suppress(OSError), _opened(run, os.O_CREAT * is_likely) as file:
-        fcntl.flock(file, fcntl.LOCK_EX)
-        jump = max(jump, _read(file, 0) + _APART)
-        if is_likely:
-            _write(file, 0, jump)
-    return jump
-
-
 def _last_durable(folder: RunFolder, site: int) -> int:
-    """A power cut can take the note."""
-    times = [write.time for write in LogReader(folder.disks).read_site(site)]
-    if exists(disk := folder.disk(site)):
-        with unless_damaged(), closing(open_to_read(disk)) as store:
-            times.append(store.last()[1])
-    return max(times, default=-1)
-
-
-def _open(name: str, flags: int) -> int:
-    path = f"{_MEMORY}/swapchain-{os.getuid()}-{blake2b(name.encode(), digest_size=16).hexdigest()}"
-    file = os.open(path, os.O_RDWR | os.O_NOFOLLOW | os.O_NONBLOCK | flags, 0o600)
-    if os.fstat(file).st_uid != os.geteuid():
-        os.close(file)
-        raise PermissionError(path)
-    return file
-
-
-@contextmanager
-def _opened(name: str, flags: int) -> Iterator[int]:
-    file = _open(name, flags)
-    try:
-        yield file
-    finally:
-        os.close(file)
-
-
-def _read(file: int, cell: int) -> int:
-    return int.from_bytes(os.pread(file, _CELL, _CELL * cell), signed=True)
-
-
-def _write(file: int, cell: int, number: int) -> None:
-    os.pwrite(file, number.to_bytes(_CELL, signed=True), _CELL * cell)
+    """A power cut can take the note. What cannot be read proves nothing."""
+    times = [-1]
+    with suppress(OSError), unless_damaged():
+        times += [write.time for write in LogReader(folder.disks).read_site(site)]
+        if exists(disk := folder.disk(site)):
+            with closing(open_to_read(disk)) as store:
+                times.append(store.last()[1])
+    return max(times)

@@ -12,7 +12,6 @@ from typing import Final, NamedTuple
 from msgspec import Raw, msgpack
 
 from swapchain.cluster.address_book import AddressBook
-from swapchain.cluster.continuity import Witness
 from swapchain.cluster.copies.choice import best_of
 from swapchain.cluster.copies.keeper import Keeper
 from swapchain.cluster.copies.messages import Ack, Attach, Batch, Gathered, GetTips, GetWrites, Piece, Tip
@@ -22,6 +21,7 @@ from swapchain.cluster.map import Shard
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.storage.store import NO_WRITE, NumberedWrite
+from swapchain.storage.witness import Witness
 
 REQUESTS: Final = Attach, GetTips, Gathered, GetWrites
 _LOOKS: Final = 200  # at the map, for an epoch that the caller has heard of first

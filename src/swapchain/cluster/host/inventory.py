@@ -7,7 +7,7 @@ from shutil import rmtree
 
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.cluster.config import HostConfig
-from swapchain.cluster.continuity import Witness, is_unproven, next_jump
+from swapchain.cluster.continuity import is_unproven
 from swapchain.cluster.copies.held import Held, adopt
 from swapchain.cluster.copies.messages import Stamp
 from swapchain.cluster.copies.sources import open_to_read, unless_damaged
@@ -29,6 +29,7 @@ from swapchain.formats.lineage import Lineage
 from swapchain.formats.trace_ends import end_of
 from swapchain.storage.last_write import LastWrite
 from swapchain.storage.stamps import noted_lineage, stamp_in
+from swapchain.storage.witness import Witness, next_jump
 
 
 def take_inventory(home: RunFolder, config: HostConfig, known: Map, stored: Map) -> Inventory:

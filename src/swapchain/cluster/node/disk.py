@@ -9,7 +9,6 @@ from typing import Final, TypeVar, final
 from mypy_extensions import i64
 
 from swapchain.cluster._native import inode_at
-from swapchain.cluster.continuity import Witness
 from swapchain.cluster.writes.lookout import LOOK_EVERY, inode_of
 from swapchain.cluster.writes.slots import CHANGED, UNUSABLE, Slots
 from swapchain.cluster.writes.unmoved import UnmovedWrites, encode_write
@@ -26,6 +25,7 @@ from swapchain.storage.salvage import beside, check
 from swapchain.storage.soundness import expect, is_damage
 from swapchain.storage.stamps import stamp_in, stamped
 from swapchain.storage.store import Store
+from swapchain.storage.witness import Witness
 from swapchain.storage.write_log import LogReader
 
 _CHECK_EVERY: Final[i64] = int(LOOK_EVERY * 1e6)  # wall microseconds

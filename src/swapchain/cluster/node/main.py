@@ -11,7 +11,6 @@ from typing import Final
 from swapchain.client_protocol.address import keep_published, listen
 from swapchain.cluster import counter_layout
 from swapchain.cluster.clock import _dispatch
-from swapchain.cluster.continuity import Witness
 from swapchain.cluster.control.child_messages import (
     ChildPipe,
     Dying,
@@ -39,6 +38,7 @@ from swapchain.runtime.applications import SiteApplications
 from swapchain.runtime.crash_points import InjectedCrash
 from swapchain.runtime.trace_files import MappedTrace
 from swapchain.runtime.workload import Workload
+from swapchain.storage.witness import Witness
 
 _MOST_TREES: Final = 16  # of route searches: a site's own, and those of the peers it has last planned for
 
