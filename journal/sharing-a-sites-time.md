@@ -46,9 +46,9 @@ A bystander asked for ten pairs again and again between two other sites, at `--s
 | 2,400 submits, each with other terms | 0.60 |
 | 1,990 programs in lockstep, all in one Python process, that wake together | 2.1, 2.8, 2.6 |
 | 1,990 connections of one application, and 500 requests at once | 4.6, 4.7, 2.7 |
-| 50,000 requests for 1,000 pairs, which are then cancelled | 42, then 50 |
+| 50,000 requests for 1,000 pairs, which are then cancelled | 42, then 50, and at last 2.6 |
 
-The last is the scheduler's work: first in looking for overdue bookings, and once that was spaced out, in dropping those of the cancelled requests.
+The last is the scheduler's work: first in looking for overdue bookings, and once that was spaced out, in [dropping those of the cancelled requests](bugs/cancelled-bookings-were-dropped-in-one-event.md).
 The row before it is three million events, and stays open. Connections of an owner in debt could fall behind and be fed from the index, but that costs more in all, and `opened` cannot wait. It was not built.
 
 A history of a million events took the blocking client 78 s and 32 MB, at a load of 230. That is 78 µs each, against 48 for 100,000 in [an earlier measurement](thousands-of-clients.md), which had only been stopped too soon.

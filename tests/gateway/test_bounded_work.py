@@ -110,7 +110,6 @@ def test_in_lockstep_a_teams_circuits_count_as_holding_the_clock(slow_gates, lab
     assert (lab.gateways[0].shares.hold_budgets.account(app).debt > FOR_LOCKSTEP) == pays
 
 
-@pytest.mark.xfail(reason="all are dropped in one event", raises=AssertionError, strict=True)
 def test_the_bookings_of_many_cancelled_requests_are_dropped_a_few_at_a_time(lab):
     client, terms = (
         lab.connect("aspen"),

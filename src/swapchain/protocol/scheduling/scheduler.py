@@ -40,6 +40,7 @@ _QUEUED: Final = 0.25  # One lane's chains may fill the calendars for this share
 _ABOUT: Final = 40  # That lasts for so many base timeouts after the last such request.
 _PATIENT: Final = 4  # It holds back only the requests that have so many times as long.
 _STARVING: Final = 0.75  # A pair has waited long once less than this share of its request's time is left.
+_MOST_DROPPED: Final = 2048  # bookings of requests that are over, in one event. All nodes wait meanwhile.
 _RESTARTING: Final = 2  # base timeouts for which a restarted end books ahead
 
 
@@ -274,6 +275,7 @@ class ChainScheduler(Timer):
             for stranded in self._stranded:
                 self.schedule(stranded)
             self._stranded = vec[Booking]()
+        dropped: i64 = 0
         while now >= self._resume and (booking := self._take_next(now)) is not None:
             route = booking.route_state
             if route is not None and booking.start + route.takes < self._latest_opening(booking):
@@ -281,6 +283,8 @@ class ChainScheduler(Timer):
                 return booking
             if booking.wanted(now):
                 self._strand(now, booking)
+            elif (dropped := dropped + 1) >= _MOST_DROPPED:
+                self._resume = now + self._context.network.base_timeout // 32
         if (due := self._resume if now < self._resume else self.queue.next_release) != NEVER:
             self._context.runtime.set_timer_by(self, due)
         if len(self._stranded):
