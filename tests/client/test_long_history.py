@@ -222,7 +222,8 @@ def test_an_unread_history_with_a_silent_peer_holds_up_no_other_peer(make_lab, m
     assert play(lab, "beech", program)
 
 
-def test_a_client_pings_ever_more_seldom_while_its_site_waits_for_a_peer(make_lab):
+def test_a_client_pings_ever_more_seldom_while_its_site_waits_for_a_peer(make_lab, monkeypatch):
+    monkeypatch.setattr("swapchain.client.connection._UNUSED_S", 1e6)
     lab = make_lab()
     lab._kill(lab.network.names.index("fern"))
     lab._kill(0)
