@@ -9,6 +9,7 @@ Where a stock or `protocol.switch` forces pooling, a circuit that has gone witho
 
 **Options that we did not build.** Keeping a half for whoever has waited longest would cost an even switch the gain of pooling. Keeping one until its partner comes would hold a memory for ever beside a dead link.
 
-**Cost.** Two far halves could have made two pairs with the near site. The hub gives 180 pairs a second for 245, which is what 0.5.0 gave, and nobody starves.
+**Cost.** Two far halves could have made two pairs with the near site. The hub gives 180 pairs a second for 245, where 0.5.0 gave about 190, and nobody starves.
+Two of eight drawn stars give 0.78 and 0.85 of the rate of 0.5.0, mostly at the near site, though their shares are more even. We did not trace that.
 
 **Tests.** `test_two_far_sites_get_pairs_beside_a_near_one`, the test before it, and `test_the_default_keeps_the_rules` for `uneven_star`.
