@@ -21,7 +21,7 @@ The C library remembers a module by its path, so each load spells `/proc/self/fd
 | A thread that makes the copy again | A child that starts meanwhile gets half of a package. |
 | A descriptor for each of the 237 compiled modules | Every node would inherit them, and a limit of 1,024 files is common. So only the large one is held and shared. |
 
-**Cost.** Hosts no longer share a copy. Each takes about 25 MB of memory, and each new Python up to 4 MB for its small compiled modules. Making it took 0.05 s of processor time, where finding an old one took 0.014 s and making one 0.3 s.
+**Cost.** Hosts no longer share a copy. Each takes 32 MB of memory, and each new Python up to 4 MB for its small compiled modules. Making it took 0.066 to 0.074 s of processor time in three runs, in turn with 0.013 to 0.018 s for finding an old one. A shard's imports differed by less than the noise of a busy machine.
 
 **What is left.** A traceback after an upgrade quotes lines from the installed files. What a host had loaded before it made the copy is still mapped from the installed file, so a compiled module must be replaced, as all installers do, and not overwritten in place.
 
