@@ -164,6 +164,16 @@ def test_and_thousands_between_two_pings_unless_one_is_its_own(lab, monkeypatch,
     assert old.closed == is_named != bool(new.all("accepted"))
 
 
+def test_and_as_many_as_a_site_answers_between_an_idle_clients_pings(lab, monkeypatch):
+    forwarded(lab, monkeypatch)
+    (connection,) = lab.gateways[0].subscriptions
+    for key in range(200_000):
+        connection.overtake(("default", "fern", False, str(key)))
+    # One name can match by chance.
+    assert not all(connection._is_overtaken(("default", "fern", False, key)) for key in "abc")
+    assert connection._is_overtaken(("default", "fern", False, "7"))
+
+
 def test_a_forwarded_cancel_does_not_end_what_a_later_connection_has_submitted(lab, monkeypatch):
     old, new = forwarded(lab, monkeypatch), lab.connect("aspen")
     new.call("submit", **SUBMIT)

@@ -18,7 +18,7 @@ _LEAST_READ: Final = 64  # bytes that a read counts for, so that a trickle too s
 _PER_LINE: Final = 32  # bytes that a waiting command counts for, besides its own
 _MOST_RESTING: Final = 64  # commands that wait, up to which more are read
 _END_FOLLOWS_S: Final = 0.5  # wall seconds, within which a forwarded connection's end follows its last line
-MOST_OVERTAKEN: Final = 1 << 16  # requests; past that, all count as overtaken
+MOST_OVERTAKEN: Final = 1 << 18  # requests; past that, all count as overtaken
 _PER_DIGEST: Final = 4096  # of those, which then take four bytes each
 
 RequestName = tuple[str, str, bool, str]  # the application, the peer, `incoming` and the key
