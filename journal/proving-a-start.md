@@ -16,7 +16,7 @@ A snapshot has every byte and time stamp of its original, so nothing inside the 
 
 None of the losers was built. The signs of a copy, which the hosts had already, also count against a folder.
 At first only the sites kept notes. An outside check then put back the live snapshots of three machines, of which only one had sites that had written since, and nothing jumped. So holders keep notes too, and any two machines in doubt make the jump.
-A missing note counts for nothing within one boot. Otherwise each upgrade, and each start in a new container, would jump.
+We also let missing notes pass within one boot, so that an upgrade would not jump. The same check showed that a snapshot then passes in any new container. Now a site leaves a sign in its folder that it keeps notes, and a folder with that sign needs them.
 
 ## Who decides
 

@@ -1,5 +1,6 @@
 """A cluster that has been set back, in whatever way, gives no position, identity or cursor out a second time."""
 
+import os
 import secrets
 import shutil
 from itertools import pairwise
@@ -15,6 +16,7 @@ from swapchain.client import Delivered, Opened, Refusal, connect
 from swapchain.cluster.backup import archive
 from swapchain.cluster.clock import high_water_mark
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
+from swapchain.formats.folder import RunFolder
 from swapchain.storage import witness
 
 
@@ -200,6 +202,15 @@ def test_they_jump_after_a_reboot_which_leaves_no_proof(lab, monkeypatch):
     lab.up()
     assert ask(lab, "new", 1)[1][0][0] > 10**15
     assert lab.down() == []
+
+
+def test_so_does_a_new_container_whose_memory_has_no_notes(lab):
+    lab.up()
+    ask(lab, "first", 2)
+    lab.down()
+    os.unlink(witness.path_of(f"{RunFolder(lab.out).run_id()} 0 0"))
+    lab.up()
+    assert ask(lab, "new", 1)[1][0][0] > 10**15
 
 
 def test_copies_of_several_machines_folders_all_make_the_same_jump(rig):

@@ -1,17 +1,17 @@
 """Whether a machine's folder is as its last start left it. If it may not be, clients' numbers jump.
 
 A block-level snapshot looks just like its original. So sites and holders also note their last writes with a `Witness`,
-outside the folder. A folder that is behind those notes has been set back. A reboot leaves no proof.
+outside the folder. A folder that is behind those notes has been set back. A reboot or a new container leaves no proof.
 """
 
 from contextlib import closing, suppress
 
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.cluster.copies.sources import open_to_read, unless_damaged
-from swapchain.files.presence import exists
+from swapchain.files.presence import exists, matching
 from swapchain.formats.folder import RunFolder
 from swapchain.storage.last_write import LastWrite
-from swapchain.storage.witness import Witness
+from swapchain.storage.witness import SIGN, Witness
 from swapchain.storage.write_log import LogReader
 
 
@@ -23,7 +23,8 @@ def is_unproven(folder: RunFolder, sites: list[int], witness: Witness) -> bool:
         for site, time in witness.times(sites).items()
         if LastWrite(folder.disk(site)).read()[1] < time and _last_durable(folder, site) < time
     )
-    return mark.copied or mark.is_of_another_boot or next(behind, None) is not None
+    is_missing = not witness.is_there() and any(matching(folder.path / "traces", f"*{SIGN}"))
+    return mark.copied or mark.is_of_another_boot or is_missing or next(behind, None) is not None
 
 
 def _last_durable(folder: RunFolder, site: int) -> int:

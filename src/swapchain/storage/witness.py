@@ -8,9 +8,11 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from hashlib import blake2b
+from pathlib import Path
 from time import time_ns
 from typing import Final
 
+SIGN: Final = ".witnessed"  # an empty file beside a site's trace
 _MEMORY: Final = "/dev/shm"
 _APART: Final = 10**10  # two jumps that one machine makes for one run. A ledger takes weeks to count so far
 _CELL: Final = 8  # bytes
@@ -22,6 +24,17 @@ class Witness:
     def __init__(self, run: str, last_jump: int, rank: int, of_copies: bool = False) -> None:
         self._name = f"{run} {last_jump} {rank}" + " copies" * of_copies
         self._file: int | None = None
+
+    def begin(self, sign: Path) -> None:
+        """The `sign` then tells the site's folder to expect these notes."""
+        with suppress(OSError):
+            self._file = _open(self._name, os.O_CREAT)
+            sign.touch()
+
+    def is_there(self) -> bool:
+        with suppress(OSError), _opened(self._name, 0):
+            return True
+        return False
 
     def note(self, site: int, time: int) -> None:
         with suppress(OSError):
@@ -47,8 +60,12 @@ def next_jump(run: str, last_jump: int, is_likely: bool) -> int:
     return jump
 
 
+def path_of(name: str) -> str:
+    return f"{_MEMORY}/swapchain-{os.getuid()}-{blake2b(name.encode(), digest_size=16).hexdigest()}"
+
+
 def _open(name: str, flags: int) -> int:
-    path = f"{_MEMORY}/swapchain-{os.getuid()}-{blake2b(name.encode(), digest_size=16).hexdigest()}"
+    path = path_of(name)
     file = os.open(path, os.O_RDWR | os.O_NOFOLLOW | os.O_NONBLOCK | flags, 0o600)
     if os.fstat(file).st_uid != os.geteuid():
         os.close(file)

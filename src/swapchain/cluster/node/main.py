@@ -38,7 +38,7 @@ from swapchain.runtime.applications import SiteApplications
 from swapchain.runtime.crash_points import InjectedCrash
 from swapchain.runtime.trace_files import MappedTrace
 from swapchain.runtime.workload import Workload
-from swapchain.storage.witness import Witness
+from swapchain.storage.witness import SIGN, Witness
 
 _MOST_TREES: Final = 16  # of route searches: a site's own, and those of the peers it has last planned for
 
@@ -149,11 +149,10 @@ def _disk(context: ShardContext, me: int) -> RealDisk:
     history = History(context.lineage, context.feed.map().history_of(me).starts)
     slots, hides_errors = context.slots, not context.config.options.stay_up
     was_in_use = context.follows_a_restart and not slots.inode(slots.of[me])  # and has not been opened since
-    witness = (
-        None
-        if hides_errors
-        else Witness(context.home.run_id(), context.lineage.last_jump, context.config.rank)
-    )
+    witness = None
+    if context.config.options.stay_up:
+        witness = Witness(context.home.run_id(), context.lineage.last_jump, context.config.rank)
+        witness.begin(context.folder.trace(me).with_suffix(SIGN))
     return RealDisk(context.folder.disk(me), me, slots, hides_errors, history, was_in_use, witness)
 
 
