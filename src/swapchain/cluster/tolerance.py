@@ -9,15 +9,17 @@ host has just said, in its `Stake`.
 
 from collections import Counter
 from collections.abc import Collection, Iterator, Mapping, Sequence, Set
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from swapchain.cluster.choosing import ZONES_FOR_A_MAJORITY, left_out
-from swapchain.cluster.council.core import Council
 from swapchain.cluster.council.records import Standing
 from swapchain.cluster.map import Map, Report, RewindingReport, Saved, ServingReport
+
+if TYPE_CHECKING:  # every command and shard loads this module, and needs no council
+    from swapchain.cluster.council.core import Council
 
 
 class Tolerance(Struct, frozen=True):
@@ -60,7 +62,7 @@ class _Group(NamedTuple):
         return len(self.there) - self.needed
 
 
-def stake_of(council: Council[Map, Map, Report], report: Report, now: float) -> Stake:
+def stake_of(council: "Council[Map, Map, Report]", report: Report, now: float) -> Stake:
     """But for its `ledgers`. For any thread."""
     has_right, replica = now < council.reporter.right_until, council.replica
     applied, latest = replica.log.applied, replica.log.seats()
