@@ -10,6 +10,8 @@ asks all the time, and knew nothing of the links' chances.
 **Fix.** A trace counts for its pairs over the run's length, and a client for the part of the run in which it asks. Together they count for at most four times what their route's poorest
 link can make. The same estimate shares nodes out among machines. Both cases now take as long as with one job: 3 and 6 wall seconds.
 
-**Still open.** The number of jobs is chosen once, from the mean load. A network that is busy but for a long outage crosses that with all its jobs.
+A busy grid whose relays were all dead for a day still took 10 s with one job, and was a fifth done after 70 s by default. So `sim` also leaves out the time for which a fault breaks a client's quickest route.
+
+**Cost.** The number of jobs is chosen once, from the mean load. Clients that go round a lasting fault count for nothing, so such a run may get fewer jobs than would help.
 
 **Test.** `test_more_jobs_are_taken_only_for_what_keeps_the_nodes_busy`.

@@ -93,5 +93,8 @@ def test_more_jobs_are_taken_only_for_what_keeps_the_nodes_busy():
         line(62), f"duration_ms={DAY}", requests=[(ends[n % 2], n * DAY / 5000) for n in range(5000)]
     )
     rare = with_overrides(busy, ["link.*.*.link_success=1e-6"])
-    jobs = [max(districts(Network(each), 4, only_if_they_help=True)) + 1 for each in (busy, sparse, rare)]
-    assert jobs == [4, 1, 1]
+    cut = with_overrides(busy, ['fault=[{at_ms = 300, do = "cut", links = [["r2", "r1"]]}]'])
+    jobs = [
+        max(districts(Network(each), 4, only_if_they_help=True)) + 1 for each in (busy, sparse, rare, cut)
+    ]
+    assert jobs == [4, 1, 1, 1]

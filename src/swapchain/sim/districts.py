@@ -1,11 +1,15 @@
 """Divides a network into districts, one for each process of a simulation, and says how many would help."""
 
+from functools import partial
+from itertools import pairwise
 from statistics import fmean
 from typing import Final
 
 from swapchain.cluster.placement.lumps import Lumps, numbered, tied
 from swapchain.cluster.placement.partition import Weights, divide, traffic, weigh
-from swapchain.planning.network import Network
+from swapchain.formats.scenario_model import micros
+from swapchain.planning.network import Network, Path
+from swapchain.runtime.faults import span_of
 
 _LUMP: Final = 0.25  # of a district's load, which the quickest links may tie together
 _LEAST_VISITS: Final = 10.0  # of requests to a district in a border's round trip. With fewer, it mostly waits
@@ -13,10 +17,12 @@ _LEAST_VISITS: Final = 10.0  # of requests to a district in a border's round tri
 _SITE: Final = 7.0  # relays, each with the mean traffic of its kind
 _GROWTH: Final = 0.55  # the power of its traffic by which a node's work grows
 
+Outages = dict[int | frozenset[int], float]  # by node or link, the part of the run for which it is down
+
 
 def districts(network: Network, count: int, only_if_they_help: bool) -> list[int]:
     """Each node's district, from 0. There are fewer if links with no delay tie too much together."""
-    flows = traffic(network)
+    flows = traffic(network, partial(_working, _outages(network)))
     weights, visits_per_us = (
         Weights(_loads(network, flows[0]), weigh(network, flows).links),
         sum(flows[0]) / 1e6,
@@ -27,6 +33,21 @@ def districts(network: Network, count: int, only_if_they_help: bool) -> list[int
         lumps, round_trip = _lumps(network, weights.loads, count)
     parts = divide(tied(weights, lumps), [1.0] * min(count, max(lumps) + 1), slack=10)
     return numbered([parts[lump] for lump in lumps])
+
+
+def _outages(network: Network) -> Outages:
+    end, outages = micros(network.scenario.duration_ms), Outages()
+    for fault in (fault for fault in network.scenario.faults if fault.do != "slow" and not fault.when):
+        start, stop = span_of(fault)
+        for struck in (*fault.nodes, *map(frozenset, fault.links)):
+            outages[struck] = outages.get(struck, 0.0) + max(min(stop, end) - start, 0) / end
+    return outages
+
+
+def _working(outages: Outages, path: Path) -> float:
+    """Districts cross an outage in steps of a link's delay, though nothing happens in it."""
+    parts: list[int | frozenset[int]] = [*path, *map(frozenset, pairwise(path))]
+    return max(1 - max((outages.get(part, 0.0) for part in parts), default=0.0), 0.0)
 
 
 def _loads(network: Network, visits: list[float]) -> list[int]:

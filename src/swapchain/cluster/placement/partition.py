@@ -1,6 +1,7 @@
 """Shares the nodes out among machines: equal expected load for each core, and as few quick links cut as can be."""
 
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from itertools import accumulate, pairwise
 from math import inf
 from statistics import mean, median
@@ -109,8 +110,11 @@ def _most_pairs(network: Network, path: Path) -> float:
     return min((1e6 * network.memories[hop.span.near] * hop.chance / hop.period for hop in hops), default=inf)
 
 
-def traffic(network: Network) -> Traffic:
-    """The requests in a second that pass each node and each link, if all took their quickest route."""
+def traffic(network: Network, working: Callable[[Path], float] = lambda _: 1.0) -> Traffic:
+    """The requests in a second that pass each node and each link, if all took their quickest route.
+
+    A route has them only for the part of the time in which it is `working`.
+    """
     scenario, router = network.scenario, Router(network)
     duration_ms = scenario.duration_ms
     clients: dict[tuple[int, int], float] = defaultdict(float)  # that ask at a time, on average
@@ -129,7 +133,7 @@ def traffic(network: Network) -> Traffic:
         path = router.fastest(*ends)
         each = 1e6 / (network.crossing(path) + network.crossing(path[::-1]) + network.base_timeout / 5)
         asked = clients[ends] * each + min(rows[ends] * each, pairs[ends] * 1000 / duration_ms)
-        if not (rate := rates[ends] + min(asked, _OVERASKED * _most_pairs(network, path))):
+        if not (rate := (rates[ends] + min(asked, _OVERASKED * _most_pairs(network, path))) * working(path)):
             continue
         for node in path:
             visits[node] += rate
