@@ -3,6 +3,7 @@
 import pytest
 from rigs.faults.rig import SURE, A, Ask, B, audited, line, network, one
 
+from swapchain.audit.check import audit
 from swapchain.formats import records
 from swapchain.formats.folder import RunFolder
 from swapchain.planning.network import Network
@@ -66,6 +67,16 @@ def test_a_relay_that_is_back_after_a_day_serves_at_once(tmp_path):
     assert DAY < delivery["time"] / 1000 < DAY + 1000
 
 
+def test_a_restarted_site_that_waits_hours_for_its_halves_to_fade_seldom_looks(tmp_path):
+    """It cannot learn of its old leases from the site that is dead."""
+    faults = [
+        'at_ms = 100, do = "kill", nodes = ["c"]',
+        'at_ms = 200, do = "kill", nodes = ["a"], for_ms = 5',
+    ]
+    scenario = network([*line(1), "c r1 2"], *LASTING, requests=one(300, deadline_ms=DAY), faults=faults)
+    assert audit(within(100_000)(scenario, tmp_path / "run")).delivered == 1
+
+
 def test_a_stock_of_lasting_pairs_leaves_no_timers_behind(tmp_path):
     """Each link pair sets one for the end of its life, which is hours ahead."""
     scenario = network(
@@ -84,6 +95,15 @@ def test_a_short_link_beside_a_very_poor_one_does_not_try_in_vain_all_the_time(t
     scenario = network(["a r1 0.025", "r1 b 1.5"], *LASTING, *settings, "node.*.memories=4", clients=clients)
     run = audited(scenario, tmp_path)
     assert len(run.records("a", records.LOAD)) < 20_000 * max(run.summary.pairs_delivered, 1)
+
+
+@pytest.mark.xfail(strict=True, reason="a short link keeps its quick ticks if its halves decay soon")
+def test_a_short_link_with_decaying_halves_tries_only_some_hundred_times_for_each(tmp_path):
+    settings = "link.r1.b.link_success=1e-5", "hardware.fade_ms=1000", "hardware.coherence_ms=300"
+    asked = one(kind="measure", deadline_ms=2000)
+    scenario = network(["a r1 0.025", "r1 b 1.5"], *settings, "node.*.memories=2", requests=asked)
+    run = audited(scenario, tmp_path)
+    assert len(run.records("a", records.LOAD)) <= 1000 * len(run.records("r1", records.LOAD))
 
 
 def test_more_jobs_are_taken_only_for_what_keeps_the_nodes_busy():

@@ -384,7 +384,7 @@ class ChainScheduler(Timer):
         soonest = now + route_state.lead
         if context.usable_from > soonest + _RESTARTING * base_timeout:
             # The wait after a restart may yet be cut short.
-            self._resume = now + base_timeout // 4
+            self._resume = now + backed_off(base_timeout // 4, now - context.boot)
             return False
         booking.urgent = booking.skips_lanes or booking.flow.urgent or booking.first_booked != NEVER
         crowded = route_state is booking.route_state or booking.declines > DECLINES_WITH_HINT
