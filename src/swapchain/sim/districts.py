@@ -39,7 +39,8 @@ def _outages(network: Network) -> Outages:
     end, outages = micros(network.scenario.duration_ms), Outages()
     for fault in (fault for fault in network.scenario.faults if fault.do != "slow" and not fault.when):
         start, stop = span_of(fault)
-        for struck in (*fault.nodes, *map(frozenset, fault.links)):
+        parts: list[int | frozenset[int]] = [*fault.nodes, *map(frozenset, fault.links)]
+        for struck in parts:
             outages[struck] = outages.get(struck, 0.0) + max(min(stop, end) - start, 0) / end
     return outages
 
