@@ -4,7 +4,12 @@ import subprocess
 import sys
 
 import pytest
+from rigs.faults.rig import A, B
 from rigs.planted import Bug, plant
+
+from swapchain.formats.entries import ID_NODES, Request
+from swapchain.protocol.packed_entry import pack
+from swapchain.protocol.scheduling.flow import flow_of
 
 _COUNT = """
 import cProfile, pathlib, pstats
@@ -51,3 +56,15 @@ def calls(tmp_path_factory):
 def test_four_times_the_requests_take_about_four_times_the_calls(calls, phase):
     few, many = calls[phase]
     assert many < 5 * few
+
+
+def test_thousands_of_large_requests_share_a_bounded_queue_by_their_priorities(a):
+    site, scheduler = a.endpoint, a.endpoint.scheduler
+    flows = []
+    for number, priority in enumerate([1.0] * 5000 + [10_000.0], 1):
+        request = Request(number * ID_NODES, "", 0, True, 1000, 10**9, 0, planner=A, priority=priority)
+        flows.append(flow_of(site.peer_state(B).submit(0, pack(request), False)))
+        scheduler.top_up(0, flows[-1])
+    window = flows[0].chains
+    assert window > 50 and flows[-1].chains == window
+    assert min(flow.chains for flow in flows) > 0 and sum(flow.chains for flow in flows) < 100_000

@@ -19,6 +19,8 @@ from swapchain.protocol.scheduling.ready_pairs import ReadyPairs
 from swapchain.protocol.scheduling.route_set import RouteSet
 
 _URGENT_SHARE: Final = 4  # urgent pairs fill a quarter of a route at most
+_MOST_QUEUED: Final = 16_384  # chains that a site's requests share
+_FILLED: Final = 4  # But a lane's requests may always fill their routes so many times over.
 
 
 class FairQueue:
@@ -31,6 +33,8 @@ class FairQueue:
         self.next_release: i64 = NEVER
         self._clock = 0.0
         self._urgent_pairs: i64 = 0
+        self._chains: i64 = 0  # the sum of all open requests' windows
+        self._priorities = 0.0  # and of their priorities
         self._base_timeout: Final = base_timeout
         self._lanes: Final = IdentityMap[Lane]()
 
@@ -44,9 +48,16 @@ class FairQueue:
         """A new queue for a circuit's pairs, with the same rule."""
         return ReadyPairs()
 
-    def most_chains(self, route_set: RouteSet) -> i64:
-        """That one request may have in the queue and under way."""
-        return route_set.most_chains()
+    def most_chains(self, route_set: RouteSet, flow: Flow) -> i64:
+        """That one request may have in the queue and under way: enough to fill its routes.
+
+        Among very many requests it has only its share, or their bookings would be millions.
+        """
+        window, lane = route_set.most_chains(), lane_of(flow)
+        if self._chains <= _MOST_QUEUED or not lane.requests:
+            return window
+        each = max(_MOST_QUEUED / self._priorities, float(_FILLED * window) / lane.weight)
+        return i64(min(each * flow.job.priority + 1, float(window)))
 
     def open(self, flow: Flow, window: i64, pressed: bool) -> None:
         """A request that is `pressed` for time is urgent, unless too many are."""
@@ -55,6 +66,7 @@ class FairQueue:
         flow.window = min(job.pairs, window)
         lane.count(flow)
         lane.chains += flow.window
+        self._chains, self._priorities = self._chains + flow.window, self._priorities + job.priority
         lane.filled = lane.filled or lane.chains >= window
         self._reweigh(lane)
         if pressed and self._urgent_pairs + job.pairs <= max(window // _URGENT_SHARE, 2):
@@ -73,6 +85,8 @@ class FairQueue:
         if flow.urgent:
             self._urgent_pairs -= flow.job.pairs
         lane.chains -= flow.window
+        self._chains -= flow.window
+        self._priorities = self._priorities - flow.job.priority if self._chains else 0.0
         drained = lane.filled and not lane.chains
         lane.filled = lane.filled and not drained
         return drained

@@ -46,7 +46,7 @@ class OwnQueue(FairQueue):
     def ready_pairs(self, runtime: Runtime) -> ReadyPairs:
         return OwnReadyPairs(self._rule, runtime)
 
-    def most_chains(self, route_set: RouteSet) -> i64:
+    def most_chains(self, route_set: RouteSet, flow: Flow) -> i64:
         return route_set.most_waiting()
 
     def open(self, flow: Flow, window: i64, pressed: bool) -> None:

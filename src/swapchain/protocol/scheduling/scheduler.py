@@ -110,7 +110,7 @@ class ChainScheduler(Timer):
         job = flow.job
         while job.wants_pairs() and flow.chains < job.pairs - job.delivered:
             route_set = self._route_set_of(flow).serving(now)
-            if route_set.reason or (flow.chains and flow.chains >= self.queue.most_chains(route_set)):
+            if route_set.reason or (flow.chains and flow.chains >= self.queue.most_chains(route_set, flow)):
                 return
             route = route_set.usual_route
             if not flow.window:
