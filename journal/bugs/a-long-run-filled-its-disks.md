@@ -28,9 +28,24 @@ We also thought of going by free room alone. Then another program that fills a l
 
 **Cost.** With room to spare, a thread counts the files every two wall seconds. On three disks of 250 MB, the case that first showed the bug used at most 127 MB, and gave the figures of `sim`.
 
-**Test.** `tests/cluster/test_room.py`.
+**Test.** `tests/cluster/test_room.py`, and the quiet node of `tests/cluster/test_parcels.py`.
 
 ## On real machines
 
 Small disks on one machine leave a question open. Checkpoints, copies and waiting rows grow with the network and not with the disk, and they travel over a real network.
 Does `generate continental --scale 6` for 50 simulated seconds now finish on six machines of 8 cores and 8 GB of disk, with the figures of `sim`? If it cannot fit, does it say so early?
+
+The machines were shared virtual ones with AMD EPYC cores and round trips of 2 ms or more, and the build was compiled with little optimisation. Each row is one run.
+
+| Build | Result |
+|---|---|
+| As above | It never filled a disk, but after 20 simulated seconds it did little besides waiting. We stopped it. |
+| With the two fixes below | It finished in 869 wall seconds, with 14,392,490 requests and a clean audit. The fullest disk had 1.8 GB free, in readings 5 s apart. The requests, pairs, key and waits were those of `sim`. |
+
+The first run showed two things that three small hosts had not:
+
+- **Copies of dropped traces were never freed.** A bundle has one checkpoint's new traces of all nodes, and is deleted whole. Among 900 nodes some are always quiet, and their last block was in each old bundle. That kept 1.2 GB on each machine. Blocks now move out of a bundle that is over half needless.
+- **Each new checkpoint looked like growth.** A round leaves 210 MB of waiting rows on each machine, which holds them three times for each of two checkpoints. The shard counted that both as backlog and as room to keep. It now keeps room for the most that those files have taken, and waits only for a backlog of a tenth of the free room or more.
+
+**What it costs there.** The run delivered 17,248 requests a wall second, where runs of 10 simulated seconds on such machines had given 37,245. A round on several machines, and the two checkpoints around it, take about as long as the simulating.
+The waiting rows are the largest part of what is copied. `sim` on one such machine, with the same 8 GB, finished too, at 7,595 a wall second.

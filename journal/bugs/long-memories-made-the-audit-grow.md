@@ -12,6 +12,6 @@ They follow the links and the requests, and not the memories. So the horizon now
 **What failed.** After a relay's crash, a half stayed in a memory that was never loaded again. It held everything up until it faded, and 2,641 of 2,673 requests were left to the last audit.
 Such a half is now handed on once no lease could name it, and its time is counted when it really ends.
 
-**Left.** The halves of a node that stays dead still wait until they fade. So do all chains, for the old horizon, on a network with a schedule.
+The same holds for the halves of a node that a fault has killed for good. A link with a schedule counts at its slowest.
 
 **Test.** `tests/audit/test_long_memories.py` compares rounds with one whole audit, under loss, a long hold, a cut, a pause and a crash.

@@ -15,6 +15,8 @@ LASTING = ["duration_ms=5000", "hardware.fade_ms=100000", "hardware.coherence_ms
 CUT = 'fault=[{at_ms=700, do="partition", nodes=["clover"], for_ms=2500}]'
 PAUSE = 'fault=[{at_ms=700, do="pause", nodes=["n4"], for_ms=2500}]'
 KILL = 'fault=[{at_ms=700, do="kill", nodes=["n4"], for_ms=50}]'
+DEATH = 'fault=[{at_ms=700, do="kill", nodes=["n4"]}]'
+CHANGE = 'network.schedule="{}"'
 
 
 def play(path, settings, hold_ms, drop_traces):
@@ -28,11 +30,14 @@ def play(path, settings, hold_ms, drop_traces):
 @pytest.mark.parametrize("scheduler", ["calendar", "greedy"])
 @pytest.mark.parametrize(
     ("settings", "hold_ms", "most_left"),
-    [([], 0, 0.5), (["channel.loss=0.05"], 0, 0.6), ([], 2000, 1), ([CUT], 0, 1), ([PAUSE], 0, 1), ([KILL], 0, 0.6)],
-    ids=["calm", "loss", "a long hold", "a cut", "a pause", "a crash"],
+    [([], 0, 0.5), (["channel.loss=0.05"], 0, 0.6), ([], 2000, 1), ([CUT], 0, 1), ([PAUSE], 0, 1), ([KILL], 0, 0.6),
+     ([DEATH], 0, 0.6), ([CHANGE], 0, 0.6)],
+    ids=["calm", "loss", "a long hold", "a cut", "a pause", "a crash", "a death", "a schedule"],
 )  # fmt: skip
 def test_rounds_check_what_is_over(tmp_path, monkeypatch, scheduler, settings, hold_ms, most_left):
     monkeypatch.setattr("swapchain.audit.pipeline.checkpoint._PATIENCE", 8)
+    (schedule := tmp_path / "schedule.csv").write_text("at_ms,a,b,link_success\n700,n3,n4,0.5\n")
+    settings = [each.format(schedule) if each == CHANGE else each for each in settings]
     settings = [*settings, f"protocol.scheduler={scheduler}"]
     expected = result(play(tmp_path / "whole", settings, hold_ms, False))
     with_rounds(monkeypatch, 400_000)

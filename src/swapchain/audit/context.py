@@ -139,10 +139,10 @@ class RunContext(RunState):
     @cached_property
     def usual_wait(self) -> int:
         """How long a chain keeps a memory unless something holds it up: for a swap, and ten of a link's pairs."""
-        if self.schedule.timelines or not self.link_success.all():
-            return self.fade
-        slowest = (self.least_periods + self.ticks[::2]) / self.link_success
-        wait = 10 * slowest.max(initial=0) + self.swap_times.max() + self.clock_error
+        hardware, timelines = self.scenario.hardware, self.schedule.timelines
+        links = [*self.scenario.links, *(link for each in timelines.values() for link in each.links)]
+        times = [(k.least_period(hardware) + k.tick(hardware)) / k.success for k in links if k.success]
+        wait = 10 * max(times, default=0) + self.swap_times.max() + self.clock_error
         return int(min(max(wait, _LEAST_WAIT), self.fade))
 
     @cached_property
@@ -198,6 +198,15 @@ class RunContext(RunState):
         events, shift = (e for e in self.faults if e.do in _DEADLY and not e.undone), 47
         deaths = {node << shift | e.time for e in events for node in e.nodes if self.carries[node]}
         return np.array(sorted(deaths), np.int64), shift
+
+    @cached_property
+    def kills(self) -> dict[int, list[int]]:
+        """By node, when injected faults killed it."""
+        times: dict[int, list[int]] = {}
+        for event in self.faults:
+            for node in event.nodes if event.do in _DEADLY and event.fault >= 0 and not event.undone else ():
+                times.setdefault(node, []).append(event.time)
+        return times
 
     def disk_losses(self, node: int) -> list[int]:
         return self._disk_losses.get(node, [])

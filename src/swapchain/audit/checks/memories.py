@@ -172,14 +172,15 @@ class TraceChunk:
     def close(self, faded_by: int, until: int = -NEVER) -> Rows:
         """The halves that have ended, or that faded before `faded_by`. The rest wait for the next chunk.
 
-        A half that an earlier incarnation has left may stay until it fades. It need not wait for that if a round has
+        A half that a dead incarnation has left may stay until it fades. It need not wait for that if a round has
         read `until` a time at which no lease is left that could name it.
         """
         halves, loads, state = self._halves(), self._loads, self._trace_state
         over = (halves["ended_by"] > 0) | (halves["fades"] < faded_by)
         inherited = self._loaded_in < len(self._boots)
-        leases_end = max(state.boots, default=0) + state.longest_lease + self._context.clock_error
-        left = inherited & ~over & (leases_end < until)
+        killed = [time for time in self._context.kills.get(state.node, ()) if state.last_time <= time < until]
+        leases_end = max([*state.boots, *killed, 0]) + state.longest_lease + self._context.clock_error
+        left = (inherited | bool(killed)) & ~over & (leases_end < until)
         is_new = loads["flags"] & _REPORTED == 0
         uncounted = is_new | (loads["flags"] & _UNCOUNTED > 0)
         carried = pick(loads, self._last)
