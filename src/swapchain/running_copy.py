@@ -22,7 +22,7 @@ from zipfile import ZipFile
 import swapchain
 from swapchain import copy_importer
 from swapchain.files.descriptors import memory_file
-from swapchain.files.presence import matching
+from swapchain.files.presence import is_dir, matching
 
 _LARGE: Final = 1 << 18  # bytes
 _DESCRIPTOR: Final = re.compile(r"/proc/\d+/fd/\d+")
@@ -67,9 +67,10 @@ def own_sources() -> list[bytes]:
     return [path.read_bytes() for path in matching(Path(swapchain.__path__[0]), "**/*.py")]
 
 
-def _files_in(package: str) -> Iterator[str]:
-    for folder, _, names in os.walk(package, followlinks=True):
-        yield from (f"{folder}/{name}" for name in names)
+def _files_in(folder: str) -> Iterator[str]:
+    """Through links too. A folder that cannot be read is an error, since the copy would lack its modules."""
+    for path in (f"{folder}/{name}" for name in os.listdir(folder)):
+        yield from _files_in(path) if is_dir(Path(path)) else [path]
 
 
 def _add(path: str, store: BinaryIO) -> copy_importer.Entry:

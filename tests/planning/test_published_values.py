@@ -25,6 +25,13 @@ def test_ours_is_within_three_standard_errors(name, monkeypatch):
         assert abs(each.errors_away) < 3 and each.error < precision * each.published, each
 
 
+@pytest.mark.xfail(strict=True, reason="each booking of a circuit then costs a slot")
+def test_very_short_slots_give_the_same_wait_in_slots():
+    settings = {"hardware.attempt_ms": 0.01, "protocol.cutoff_ms": 0.02, "duration_ms": 100, "warmup_ms": 0}
+    summary = swapchain.simulate(EXAMPLES / "two_links.toml", settings).summary
+    assert 10_000 / summary.delivered == pytest.approx(5.6, rel=0.07)
+
+
 def test_the_exact_calculation_gives_the_published_values():
     assert mean_wait(4, 0.9, 1, 2) == pytest.approx(1.388770, abs=1e-6)
     assert mean_wait(2, 0.5, 0.5, 2) == pytest.approx(5.6)

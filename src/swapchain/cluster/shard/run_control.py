@@ -151,7 +151,7 @@ class RunController:
         seconds = 0.0 if self.over else time.step(min(stop, stand), self._speed(bool(hurry) or stand < NEVER))
         if self.ending is not None:
             return min(seconds, _LOOK_AGAIN)
-        return max(seconds, _LOOK_AGAIN * waits)
+        return _LOOK_AGAIN if waits else seconds
 
     def _lacks_a_shard(self) -> bool:
         return not all(shard.is_live for shard in self._context.feed.map().shards) or bool(
