@@ -16,7 +16,7 @@
 | A lane's look for overdue requests, and the pruning of a circuit's queue | The whole queue, every few base timeouts | The period grows with each 1,024 bookings |
 | Bookings in the queue | Enough for each request to fill its routes, which made millions | Beyond 16,384 at a site, each request has its share by priority, and at least one |
 
-We had missed that last row, since our requests were for three pairs. With 50,000 submits for 1,000 pairs each, and then their cancels, a load test of the gateway made a bystander wait 42 s. It now waits 1.3 s at most.
+We had missed that last row, since our requests were for three pairs. With 50,000 submits for 1,000 pairs each, and then their cancels, a load test of the gateway made a bystander wait 42 s. Its slowest request for ten pairs now took 1.3 s in one run, and 2.2 s in one that shared its cores with tests. A restart with 50,000 requests for 100 pairs made it wait 0.41 s.
 A researcher's own queue rule still gets all the bookings, since it may want to serve one request before all others.
 Our first heap kept a set of closing requests, and went through that at each review. The test showed that this was still quadratic while the peer was cut off.
 Booking a circuit still goes through its queue a few times. That is once for each circuit, and not for each request.
