@@ -26,6 +26,7 @@ CPU time is counted, and not wall time, so a starved machine or the start of the
 
 A paused connection still has its pings answered, or its client would reconnect and lose its qubits. It can also use its open pairs.
 Time cannot pass while a program in lockstep has the turn, so that is never paused. A team's circuits and plans count towards its 5 seconds instead. Those of the cluster's owner do not: it may want a long computation at one instant, with results that do not depend on the machine.
+At first such work was debt all the same. An outside check found that the application's next program then waited for 32 s after 20 s of circuits, so now it leaves none.
 
 ## What it costs
 

@@ -108,6 +108,8 @@ def test_in_lockstep_a_teams_circuits_count_as_holding_the_clock(slow_gates, lab
         client.call("gates", **circuit)
     assert lab.now_ms == began
     assert (lab.gateways[0].shares.hold_budgets.account(app).debt > FOR_LOCKSTEP) == pays
+    client.close()
+    assert lab.connect("aspen", app=app).call("qubit") and lab.now_ms == began
 
 
 def test_the_bookings_of_many_cancelled_requests_are_dropped_a_few_at_a_time(lab):

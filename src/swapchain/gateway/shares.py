@@ -63,12 +63,13 @@ class Shares:
         return not connection.paused
 
     def charge(self, connection: Connection) -> None:
-        """For all work since the last charge, or since it was begun."""
+        """For all work since the last charge, or since it was begun. Work with the turn in lockstep leaves no debt."""
         cpu, computed = thread_time(), self._computed
         seconds, self._since, self._computed = cpu - self._since + computed, cpu, 0.0
         self.spent_s += seconds
         if self.pauses and (owner := connection.owner):
-            self._paid_at[owner] = max(self._paid_at.get(owner, 0.0), self._credit) + seconds
+            if not connection.has_turn():
+                self._paid_at[owner] = max(self._paid_at.get(owner, 0.0), self._credit) + seconds
             if computed and connection.lockstep:
                 self._charge_for_holding(connection, computed)
 
