@@ -30,7 +30,7 @@ def _explain(error: BaseException) -> str | None:
     ):
         return f"a ledger cannot be used: {error}; check the disk's free space, and `ulimit -n` and `-f`"
     if isinstance(error, RuntimeError) and str(error) == "can't start new thread":
-        return _too_many_processes()
+        return _too_many_processes() + _too_little_address_space()
     if isinstance(error, BrokenExecutor):
         return "a worker process was killed, perhaps for want of memory"
     return "there is not enough memory" if isinstance(error, MemoryError) else None
@@ -59,6 +59,12 @@ def _too_many_processes() -> str:
         f"no more processes or threads can be started: `ulimit -u` is {_limit(resource.RLIMIT_NPROC)}; raise that "
         "or the container's limit, or use `swapchain sim`"
     )
+
+
+def _too_little_address_space() -> str:
+    limit = resource.getrlimit(resource.RLIMIT_AS)[0]
+    hint = f". `ulimit -v` is {limit >> 10}, which may be too little for the threads' stacks"
+    return "" if limit == resource.RLIM_INFINITY else hint
 
 
 def _limit(kind: int) -> str:
