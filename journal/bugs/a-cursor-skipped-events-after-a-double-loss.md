@@ -8,6 +8,7 @@
 
 **Fix.** Each site notes beside its trace how many of the sequencer's entries it has told, and the highest position or cursor. A restarted sequencer compares its own note and the follower's with the reconciled ledger.
 If the ledger is shorter, its first new entry is a `Jump` to just past the highest number.
+An outside check then took both sites back to a longer ledger from before such a loss. So the note also has the last `Jump`, which the ledger must still hold.
 
 | Option | Why not |
 |---|---|
@@ -16,7 +17,7 @@ If the ledger is shorter, its first new entry is a `Jump` to just past the highe
 | Jump to the simulated time | It can outrun the wall time, from which the other jumps come. |
 | A new field in `Epoch` | The auditor's digest of every old `Epoch` would change, and stored rounds hold such digests. |
 
-**Cost.** One write of 20 bytes, not synced, for each verdict on an outside request. It is part of run folder format 9.
+**Cost.** One write of 28 bytes, not synced, for each verdict on an outside request. It is part of run folder format 9.
 If both sites lose their traces too, as with their machines and every copy, nobody remembers, and the numbers come again. That loss is announced.
 
 **Tests.** `test_a_cursor_is_refused_once_another_history_has_grown_as_long` and `test_no_number_is_given_again_after_both_disks_are_lost`, in `tests/gateway/test_history.py`.

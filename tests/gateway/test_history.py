@@ -69,6 +69,19 @@ def test_no_number_is_given_again_after_both_disks_are_lost(make_lab, loss, forg
     assert told[-1]["position"] == told[-2]["position"] + 1
 
 
+def test_nor_if_both_then_go_back_to_a_longer_ledger_from_before_the_loss(make_lab):
+    losses = "at_ms=400, do='wipe'", "at_ms=800, do='rollback', to_ms=200"
+    faults = ", ".join(f"{{{loss}, nodes=['aspen', 'fern'], for_ms=100}}" for loss in losses)
+    lab, positions = make_lab(f"fault=[{faults}]"), []
+    for at, pairs in (0, 10), (210, 10), (550, 1), (950, 3):
+        lab.wait(max(at - lab.now_ms, 0))
+        client = lab.connect("aspen")
+        request = client.call("submit", peer="fern", key=str(at), kind="measure", pairs=pairs)["request"]
+        lab.until(lambda: any(each["request"] == request for each in client.all("ended")))  # noqa: B023
+        positions += [each["position"] for each in client.all("delivered") if each["request"] == request]
+    assert len(positions) == 24 and positions == sorted(set(positions))
+
+
 def test_unfinished_requests_are_introduced_at_the_clients_pace(lab, monkeypatch):
     here = lab.connect("aspen")
     for number in range(1000):

@@ -14,7 +14,7 @@ from zlib import crc32
 from swapchain.files.space import extend
 from swapchain.protocol.nodes.endpoint import Endpoint
 
-_NOTE: Final = struct.Struct("<qq")  # as `PeerState.told`
+_NOTE: Final = struct.Struct("<qqq")  # as `PeerState.told`
 _SIZE: Final = _NOTE.size + 4  # with a checksum
 
 
@@ -30,7 +30,7 @@ class ToldNumbers:
 
     def note(self, peer: int, entries: int, number: int) -> None:
         state = self._peer_states[peer]
-        state.told = entries, max(number, state.told[1])
+        state.told = entries, max(number, state.told[1]), state.jumps[-1].least if state.jumps else 0
         with suppress(OSError):  # an earlier note is as true
             os.pwrite(self._file, _summed(_NOTE.pack(*state.told)), _SIZE * peer)
 

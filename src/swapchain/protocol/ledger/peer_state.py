@@ -118,8 +118,9 @@ class PeerState(Timer):
         self._judged: set[int] = set()  # the chains that had a verdict and no report at the restart
         # The pairs that an earlier incarnation showed to a client without a verdict.
         self.shown: list[Shown] = []
-        # How far outside clients had been told by then: the sequencer's entries but for epochs, and the highest number.
-        self.told: tuple[int, int] = (0, 0)
+        # How far outside clients had been told by then: the sequencer's entries but for epochs, the highest number,
+        # and that of the last `Jump`.
+        self.told: tuple[int, int, int] = (0, 0, 0)
         self.jumps: list[Jump] = []
         if ledger.summary is not None:  # The site's count of delivered requests need not wait for the replay.
             self.notifier.set_delivered(ledger.summary.delivered)
@@ -428,10 +429,11 @@ class PeerState(Timer):
     def _jump_past_the_lost(self, now: i64) -> None:
         """At the sequencer, if either site has told its clients more than the reconciled ledger holds."""
         old, own = self.ledger.peers_old_leases, self.ledger.own
-        theirs = (0, 0) if old is None else old.told
+        theirs = (0, 0, 0) if old is None else old.told
         least = max(self.told[1], theirs[1]) + 2  # since a client may resume from the number before a jump
-        is_known = bool(self.jumps) and self.jumps[-1].least == least
-        if max(self.told[0], theirs[0]) > own.length - len(own.epochs) and not is_known:
+        last = self.jumps[-1].least if self.jumps else 0
+        is_shorter = max(self.told[0], theirs[0]) > own.length - len(own.epochs)
+        if (is_shorter or max(self.told[2], theirs[2]) > last) and last != least:
             self.append(now, Jump(own.length, least), True)
 
     def _reopen(self, now: i64, request: Request, mine: bool, index: i64) -> Job:

@@ -44,7 +44,7 @@ class OldLeases(Struct, array_like=True, gc=False):
     shown: list[Shown] = []  # by this end's own earlier incarnations
     number: int = 0  # they are sent in parts. These are the number of this one, and how many follow
     more: int = 0
-    told: tuple[int, int] = (0, 0)  # as in `PeerState`
+    told: tuple[int, int, int] = (0, 0, 0)  # as in `PeerState`
 
     def part(self, number: int) -> "OldLeases":
         last = max(len(self.unopened) - 1, len(self.shown) - 1, 0) // _PER_PART
