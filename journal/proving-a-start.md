@@ -21,7 +21,7 @@ We also let missing notes pass within one boot, so that an upgrade would not jum
 ## Who decides
 
 We had thought that the hosts could not agree on a time between the old stamps and the new. But the council's review already comes before any node starts, and already asks whether most voters have old folders.
-It now takes the latest mark of any folder or held copy as that time, and no shard starts before it. If any host has stayed up, nothing jumps, since it brings the others up to date.
+It now takes the latest mark of any folder or held copy as that time, and no shard starts before it. The times in the files count too, but not those that only damage can give: a trace full of junk had sent the clock past its end. If any host has stayed up, nothing jumps, since it brings the others up to date.
 Our first rule asked only whether a shard still ran. But a host without one may hold a later history than any folder that reports its time, and a jump at too early a time would rename pairs that clients know.
 
 We also considered a jump for each ledger, in its `Epoch`. That needs no agreement, but each site would have to keep its doubt through crashes and takeovers until every peer had answered.

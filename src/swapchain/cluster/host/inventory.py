@@ -6,6 +6,7 @@ from pathlib import Path
 from shutil import rmtree
 
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
+from swapchain.cluster.clock.latest_time import latest_time
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.continuity import is_unproven
 from swapchain.cluster.copies.held import Held, adopt
@@ -79,8 +80,9 @@ def _continuity(
     unproven |= found.continuity.unproven  # by its copies
     marks = [HighWaterMark(folder.path).time for folder in folders.values()]
     used = [*found.confirmed.values(), *(time for ends in found.ends.values() for time in ends.values())]
+    marks += [latest_time(folder, (), used) + 1 for folder in folders.values()]
     jump = next_jump(run, last_jump, unproven or found.kind == "copy")
-    return Continuity(unproven, max(found.continuity.unused, *marks, max(used, default=-1) + 1), jump)
+    return Continuity(unproven, max(found.continuity.unused, *marks), jump)
 
 
 def unused_folders(config: HostConfig) -> Callable[[int], str]:
