@@ -96,6 +96,19 @@ except BrokenExecutor:
 """
 
 
+_STOPPED = """
+import signal
+from swapchain.worker_pool import WorkerPool
+
+with WorkerPool(2, "fork") as pool:
+    pool.submit(signal.raise_signal, signal.SIGSTOP).result()
+"""
+
+
+def test_a_worker_that_somebody_has_stopped_is_continued():
+    subprocess.run([sys.executable, "-c", _STOPPED], check=True, timeout=HANG_TIMEOUT)
+
+
 @pytest.mark.parametrize("moment", ["busy", "sending", "idle"])
 def test_a_pool_ends_with_an_error_if_a_worker_is_killed_while(moment):
     assert subprocess.run([sys.executable, "-c", _KILLED, moment], timeout=HANG_TIMEOUT).returncode == 3

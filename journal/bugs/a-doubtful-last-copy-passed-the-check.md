@@ -9,6 +9,9 @@
 **Fix.** A doubt now gets a notice too, which fails `status --check` until it is acknowledged. There is a doubt if a ledger goes on from one copy that no living host vouches for.
 There is one too if it goes on from two, and the council may have forgotten a later list. Two copies that agree under a council that remembers are within the promise, so a power cut with one lost disk gives no notice.
 
+Our first rule also doubted a machine's own folder that `down` had closed, if the other copies had been deleted. `test_no_site_goes_back_or_moves_whichever_record_is_deleted` failed on that.
+Such a folder has all of the last epoch that the council knows, so it gives no doubt unless the council may have forgotten a later one.
+
 The requests themselves cannot be brought back, since every disk that had them is gone.
 
 **Cost.** After a power cut that also loses two of a ledger's three disks, or one of two, the operator must acknowledge a doubt although nothing may be lost. The audit lists it as unchecked.

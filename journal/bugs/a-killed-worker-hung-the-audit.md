@@ -10,4 +10,6 @@ A worker that is killed while it sends a result hangs the executor in another wa
 **Fix.** When any worker ends, `WorkerPool` tells all others to, and the parent closes its own writing end. The last audit then begins again with half as many workers, since want of memory is the usual cause.
 A round that fails is due again after a rest; before, its records counted as audited until as many more had come. A `run` on one machine starts its last audit once more if that process itself is killed.
 
+**What the wait for room then broke.** An outside check of these fixes stopped one worker with SIGSTOP. The round never ended, and time now waited for it for good. A host continues only its own children, so the pool now continues its workers every five seconds.
+
 **Test.** `tests/test_worker_pool.py` and `tests/audit/test_killed_audits.py`.

@@ -4,11 +4,14 @@ import os
 import signal
 from collections.abc import Callable
 from concurrent.futures import Future, ProcessPoolExecutor
+from contextlib import suppress
 from multiprocessing import Pipe, get_context, parent_process
 from multiprocessing.connection import Connection, wait
 from multiprocessing.process import BaseProcess
 from threading import Thread
-from typing import Any, TypeVar, cast
+from typing import Any, Final, TypeVar, cast
+
+_CONTINUE_EVERY: Final = 5.0  # wall seconds
 
 _T = TypeVar("_T")
 
@@ -45,8 +48,10 @@ class WorkerPool(ProcessPoolExecutor):
             cast(Any, self._result_queue)._writer.close()  # noqa: SLF001
 
     def _end_all_after(self, worker: BaseProcess) -> None:
-        """No worker ends in order before all the work is done."""
-        wait([worker.sentinel])
+        """No worker ends in order before all the work is done. One that somebody has stopped is continued."""
+        while not wait([worker.sentinel], _CONTINUE_EVERY):
+            with suppress(ProcessLookupError):
+                os.kill(cast(int, worker.pid), signal.SIGCONT)
         self._stop.send_bytes(b"")
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:

@@ -54,7 +54,7 @@ RULE_BUGS = {
         "verdict", "", Sequencer._end_if_settled, "if job.outcome != OPEN or job.leases:", "if job.outcome != OPEN:",
     ),
     "restoring waits long for a lost update": bug(
-        "restoring", "no fault held", LedgerReplica._timeout,
+        "restoring", "no fault held", LedgerReplica._usual_timeout,
         "wait, doublings = self._fetch_timeout() +", "wait, doublings = 30 * self._fetch_timeout() +",
     ),
     "an update to an earlier incarnation is taken in": bug(

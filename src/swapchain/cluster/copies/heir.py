@@ -142,6 +142,10 @@ class Heir:
                 found.trusted.update(sound)
                 # Two copies agree by chance only if both are old, or the council has forgotten a later list.
                 forgot = self._review.doubted_by and latest.stamp.epoch <= self._review.last_epoch
-                found.doubted.update([site] if len(sound) == 1 or forgot else ())
+                # A folder that was closed in order has all of the last epoch, which a snapshot of a live one lacks.
+                is_alone = len(sound) == 1 and not (
+                    shard.rank in sound and self._own.ended() >= max(last.time, 0)
+                )
+                found.doubted.update([site] if is_alone or forgot else ())
         elif len(listed) < copies or not self._own.is_put_back():
             found.lost.append(site)  # unless the whole cluster is restored, which has its own warning
