@@ -22,6 +22,8 @@ from swapchain.client import Refusal, connect
 from swapchain.cluster.control.api import GetInvitation, Invitation
 from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.host.folders import read_map
+from swapchain.cluster.map import Map, Shard
+from swapchain.cluster.restart.command import _lacking_copies
 
 
 class Upgradable(Fleet):
@@ -69,6 +71,15 @@ def assert_all_held(rig, folder, clients):
     assert_clean(summary := rig.summary(folder))
     assert not summary["node_errors"] and summary["real_faults"] and not summary["rates_trusted"]
     rig.expect_no_processes()
+
+
+@pytest.mark.parametrize(
+    ("there", "copies", "waits"), [(3, (0, 1), True), (3, (0, 1, 2), False), (2, (0, 1), False)]
+)
+def test_it_waits_for_a_holder_that_was_left_out_as_it_started(there, copies, waits):
+    shards = (Shard(0, 2, (0,), 0, copies=copies, whole=True),)
+    map = Map(machines=3, lives=dict.fromkeys(range(there), 1), shards=shards)
+    assert bool([*_lacking_copies(map)]) == waits
 
 
 def test_all_are_checked_first_and_then_go_on_in_their_processes_with_the_new_package(rig):

@@ -7,6 +7,7 @@ from typing import Final, NamedTuple, TypeVar
 
 from swapchain.cluster.control.api import GetInvitation, GetMap, GetStatus, HostStatus, Invitation
 from swapchain.cluster.control.client import ControlClient
+from swapchain.cluster.copies.owner import HOLDERS
 from swapchain.cluster.map import Map
 from swapchain.cluster.restart.messages import GetReadiness, Readiness, RestartAll
 from swapchain.cluster.roster import as_in, members
@@ -65,6 +66,13 @@ def _is_among(earlier: dict[int, _Host], rank: int, host: _Host) -> bool:
 def _is_half_done(hosts: dict[int, _Host]) -> bool:
     """Hosts of two versions are left from an upgrade that was cut short, and cannot become sound until it is over."""
     return len({host.readiness.version for host in hosts.values()}) > 1
+
+
+def _lacking_copies(map: Map) -> Iterator[str]:
+    """A successor that was slow to answer is left out as a holder for a while, and then has to be filled."""
+    wanted = min(len(map.staying()), 1 + HOLDERS)
+    if map.machines > 1 and any(len(shard.copies) < wanted for shard in map.shards if shard.is_live):
+        yield "some ledgers have too few copies"
 
 
 class _Restart:
@@ -144,7 +152,7 @@ class _Restart:
             awaited = sorted(before.keys() & self._ranks - hosts.keys())
             lacking = [f"{self._name(rank)} does not answer" for rank in awaited]
             lacking += [f"{self._name(rank)} has not restarted" for rank in old]
-            if not (lacking := lacking or [*self._hindrances(hosts)]):
+            if not (lacking := lacking or [*self._hindrances(hosts), *_lacking_copies(_latest_map(hosts))]):
                 return hosts
             goes_on_as_before = len(old) == len(hosts) and all(
                 host.readiness.has_leader and not host.map.is_restarting for host in hosts.values()
