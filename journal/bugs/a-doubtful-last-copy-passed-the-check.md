@@ -11,6 +11,7 @@ There is one too if it goes on from two, and the council may have forgotten a la
 
 Our first rule also doubted a machine's own folder that `down` had closed, if the other copies had been deleted. `test_no_site_goes_back_or_moves_whichever_record_is_deleted` failed on that.
 Such a folder has all of the last epoch that the council knows, so it gives no doubt unless the council may have forgotten a later one.
+The same test then failed at its last step, which deletes the council's logs too. But a later epoch would have left ledgers in some machine's folder, so forgetting counts only if a folder is missing, empty or a copy.
 
 The requests themselves cannot be brought back, since every disk that had them is gone.
 

@@ -163,6 +163,7 @@ class Review(Struct, frozen=True, omit_defaults=True):
     last_epoch: int = 0  # of the earlier eras, as far as the council remembers
     doubted_by: tuple[int, ...] = ()  # if decisions may have been forgotten, the lives that were there
     revoked: bool = False  # and so tokens have stopped working
+    had_all_folders: bool = False  # every machine was there, and no folder was empty or a copy
     outdated: bool = False  # only in a first map: the ledgers know of later decisions than any map or log
 
 

@@ -141,7 +141,13 @@ class Heir:
             if len(sound) < copies:
                 found.trusted.update(sound)
                 # Two copies agree by chance only if both are old, or the council has forgotten a later list.
-                forgot = self._review.doubted_by and latest.stamp.epoch <= self._review.last_epoch
+                # A later epoch would have left its ledgers in some machine's folder.
+                review = self._review
+                forgot = (
+                    review.doubted_by
+                    and not review.had_all_folders
+                    and latest.stamp.epoch <= review.last_epoch
+                )
                 # A folder that was closed in order has all of the last epoch, which a snapshot of a live one lacks.
                 is_alone = len(sound) == 1 and not (
                     shard.rank in sound and self._own.ended() >= max(last.time, 0)

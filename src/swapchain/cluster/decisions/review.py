@@ -46,12 +46,18 @@ def reviewed(map: Map, view: View[ServingReport]) -> Map | None:
     # An outdated map may also lack tokens, which then stop working like the rest.
     lacks_tokens = map.review.outdated and any(heard.body.listening for heard in view.reports.values())
     lives = tuple(sorted(heard.life for heard in view.reports.values()))
+    had_all = all(rank in folders and _has_its_past(folders[rank]) for rank in map.members)
     return replace(
         map,
-        review=Review(view.era.term, map.generation, lives, revoked=access != map.access or lacks_tokens),
+        review=Review(view.era.term, map.generation, lives, access != map.access or lacks_tokens, had_all),
         access=access,
         put_back=all(folder.has_log for folder in folders.values()),
     )
+
+
+def _has_its_past(folder: FolderAtStart) -> bool:
+    """One that has lost only its map counts as empty, but it has been used, and so offers a jump."""
+    return folder.kind != "copy" and (folder.kind != "empty" or bool(folder.continuity.jump))
 
 
 def _all_have_just_started(folders: Collection[FolderAtStart]) -> bool:
