@@ -34,6 +34,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [failing-disks](failing-disks.md): I/O errors, odd file systems, and how long a drain may take.
 - [released-folders](released-folders.md): Testing that each release's folders still open.
 - [fewer-crossings](fewer-crossings.md): A shorter way from a request to its verdict.
+- [proving-a-start](proving-a-start.md): A start must prove that it continues the last, or the numbers jump.
 
 ## Planning
 
@@ -171,6 +172,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [netqasm](netqasm.md): Running NetQASM applications.
 - [qubit-server](qubit-server.md): One server for the states of all qubits.
 - [teams](teams.md): Teams and clients elsewhere.
+- [sharing-a-sites-time](sharing-a-sites-time.md): A site's work for clients is their debt, which simulated time pays off.
 
 ## The audit
 
@@ -199,6 +201,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [the-manuals-exceptions](the-manuals-exceptions.md): The manual's exceptions to the promises.
 - [a-quicker-suite](a-quicker-suite.md): Ordering the tests, and admitting them by their processes.
 - [tests-on-any-machine](tests-on-any-machine.md): Tests that pass on a fast machine and on a busy one.
+- [open-leads](open-leads.md): What outside checks suspect, and nobody has reproduced yet.
 
 ## Speed and memory
 

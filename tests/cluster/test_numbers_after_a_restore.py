@@ -150,6 +150,15 @@ def test_a_clock_that_is_behind_or_stands_still_gives_no_jump_twice(monkeypatch)
     assert all(later >= earlier + 10**10 for earlier, later in pairwise(jumps))
 
 
+@pytest.mark.xfail(strict=True, reason="two machines know nothing of each other's jumps")
+def test_two_copies_that_start_a_second_apart_on_different_machines_jump_far_apart(monkeypatch):
+    jumps = []
+    for seconds in 1_800_000_000, 1_800_000_001:
+        monkeypatch.setattr(witness, "time_ns", lambda seconds=seconds: seconds * 10**9)
+        jumps.append(witness.next_jump(secrets.token_hex(), 0, False))  # as where no note of the run is
+    assert jumps[1] - jumps[0] >= 10**10
+
+
 def revert(folder, snapshot):
     """As a block-level snapshot does it, which leaves no sign in the files that tell a copy."""
     for file in folder.rglob("*"):
