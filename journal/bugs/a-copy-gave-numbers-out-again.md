@@ -15,6 +15,9 @@ A client with a bare cursor from the lost part skipped events once the new histo
 **Fix.** Each start that cannot prove that it continues the last makes the jump, in the leader's first decision. [The design](../proving-a-start.md) has the proof and the options.
 The jump lies at a place of the sequencer's stream: after its first restart since then, or at the first verdict that a backup had on one disk only. Cursors jump there too.
 
+The jump's time must be later than all that the folder holds. We first took it from the traces and the clock's mark alone. The full test run then showed that ledgers which are put into a younger folder are ahead of both,
+so that pairs which had been told got new numbers. The ledgers' and the write log's last writes now count too.
+
 **Cost.** Positions and cursors also jump when all of a cluster's machines have rebooted, and when its folders have been copied or given to `chmod -R`. Cursors rise, but are no longer consecutive across a jump.
 Under `up`, each ledger write takes one more system call, into memory. Run folders have format 9, since 0.6.0 cannot read the new jumps.
 

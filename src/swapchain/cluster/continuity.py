@@ -4,6 +4,7 @@ A block-level snapshot looks just like its original. So sites and holders also n
 outside the folder. A folder that is behind those notes has been set back. A reboot or a new container leaves no proof.
 """
 
+from collections.abc import Iterable
 from contextlib import closing, suppress
 
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
@@ -17,21 +18,27 @@ from swapchain.storage.write_log import LogReader
 
 def is_unproven(folder: RunFolder, sites: list[int], witness: Witness) -> bool:
     """Of a shard's folder with these sites. One that has only lost a ledger's file still notes the write."""
-    mark = HighWaterMark(folder.path)
+    mark, log = HighWaterMark(folder.path), LogReader(folder.disks)
     behind = (
         site
         for site, time in witness.times(sites).items()
-        if LastWrite(folder.disk(site)).read()[1] < time and _last_durable(folder, site) < time
+        if LastWrite(folder.disk(site)).read()[1] < time and _last_durable(folder, log, site) < time
     )
     is_missing = not witness.is_there() and any(matching(folder.path / "traces", f"*{SIGN}"))
     return mark.copied or mark.is_of_another_boot or is_missing or next(behind, None) is not None
 
 
-def _last_durable(folder: RunFolder, site: int) -> int:
+def last_writes(folder: RunFolder, sites: Iterable[int]) -> list[int]:
+    """Ledgers that have been put into the folder may be ahead of all its other files."""
+    log = LogReader(folder.disks)
+    return [_last_durable(folder, log, site) for site in sites]
+
+
+def _last_durable(folder: RunFolder, log: LogReader, site: int) -> int:
     """A power cut can take the note. What cannot be read proves nothing."""
     times = [-1]
     with suppress(OSError), unless_damaged():
-        times += [write.time for write in LogReader(folder.disks).read_site(site)]
+        times += [write.time for write in log.read_site(site)]
         if exists(disk := folder.disk(site)):
             with closing(open_to_read(disk)) as store:
                 times.append(store.last()[1])

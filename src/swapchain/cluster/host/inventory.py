@@ -8,7 +8,7 @@ from shutil import rmtree
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.cluster.clock.latest_time import latest_time
 from swapchain.cluster.config import HostConfig
-from swapchain.cluster.continuity import is_unproven
+from swapchain.cluster.continuity import is_unproven, last_writes
 from swapchain.cluster.copies.held import Held, adopt
 from swapchain.cluster.copies.messages import Stamp
 from swapchain.cluster.copies.sources import open_to_read, unless_damaged
@@ -80,6 +80,9 @@ def _continuity(
     unproven |= found.continuity.unproven  # by its copies
     marks = [HighWaterMark(folder.path).time for folder in folders.values()]
     used = [*found.confirmed.values(), *(time for ends in found.ends.values() for time in ends.values())]
+    used += [
+        time for folder in folders.values() for time in last_writes(folder, _numbered(folder.disks, ".db"))
+    ]
     marks += [latest_time(folder, (), used) + 1 for folder in folders.values()]
     jump = next_jump(run, last_jump, unproven or found.kind == "copy")
     return Continuity(unproven, max(found.continuity.unused, *marks), jump)
