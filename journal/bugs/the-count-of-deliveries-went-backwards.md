@@ -11,7 +11,8 @@
 - The sum left out the sites that nobody answered for, though the map has a count for each.
 - The progress line added up what each shard had delivered since its start, and took the time of the first host, which may be a spare.
 
-**Fix.** A shard of a cluster that stays up starts each site's count from the map's. A backup drops those counts, since they are read after its time.
+**Fix.** A shard of a cluster that stays up starts each site's count from the map's. A backup has the counts that the shards gave just before its time was chosen.
+Our first fix left them out of a backup, since they were read after its time. The full test run then showed a restored cluster with a count of 0, as long as one site was paused and the other down.
 `monitor/totals.py` gives `status`, the page, the metrics and the progress line one time and one count. For a site that is not heard it takes the last known count, and says "at least".
 Prometheus cannot be told that, so its gauge is left out meanwhile.
 

@@ -70,8 +70,8 @@ class Learnt(Struct, frozen=True, omit_defaults=True):
         return Learnt(downs=self.downs + 1, reported=reported)
 
     def of_one_shard(self) -> "Learnt":
-        """For a backup: as if shard 0 had run all nodes all the time. Only its ledgers know what it has delivered."""
-        return replace(self, counts={0: self.total()}, reported={0: self._reported_mistakes()}, delivered={})
+        """For a backup: as if shard 0 had run all nodes all the time."""
+        return replace(self, counts={0: self.total()}, reported={0: self._reported_mistakes()})
 
     def _reported_mistakes(self, but: Collection[int] = ()) -> int:
         return sum(

@@ -118,6 +118,10 @@ def _keep_open(host: RpcConnection) -> None:
             host.send(None)
 
 
+def _learnt(map: Map, statuses: list[api.HostStatus]) -> Learnt:
+    return reduce(Learnt.merged, (status.learnt for status in statuses), map.learnt)
+
+
 class _Snapshot:
     def __init__(self, control: ControlClient, path: Path, connections: ExitStack) -> None:
         self._control, self._connections, self._map = control, connections, control.map()
@@ -143,6 +147,8 @@ class _Snapshot:
         sound = self._map.lives.keys() - {*self._map.ailing}
         ask = partial(control.ask, request=api.GetForgotten(), kind=list[Earlier], timeout=_TIMEOUT)
         self._earlier = {each.number: each for each in returned.with_forgotten(self._map, sound, ask)}
+        # Before the time is chosen, so that it counts nothing that the backup lacks.
+        self._delivered = _learnt(self._map, self._statuses()).delivered
         progress = self._progress()
         self._time = max(self._map.faults.last_time(), *(its.unused for its in progress))
         self._checkpoint = latest_checkpoint([its.checkpoint for its in progress])
@@ -161,8 +167,8 @@ class _Snapshot:
         }
         whole = {self._earlier[number]: log for number, log in logs.items() if log is not None}
         # Before the logs, which show whether one of the losses that they tell of is later than the snapshot.
-        statuses = [shard.ask(api.GetStatus(in_detail=True), api.HostStatus) for shard in self._shards]
-        learnt = reduce(Learnt.merged, (status.learnt for status in statuses), map.learnt)
+        statuses = self._statuses()
+        learnt = replace(_learnt(map, statuses), delivered=self._delivered)
         lost = {name for host in self._hosts.values() for name in host.ask(api.GetLostInputs(), list[str])}
         self._log(returned.all_faults(whole, [its.faults for its in self._progress()]))
         map = replace(map, faults=map.faults.until(self._time), learnt=learnt)
@@ -180,6 +186,9 @@ class _Snapshot:
         host.keeps_waiting = lambda: False
         Thread(target=_keep_open, args=(host,), daemon=True).start()
         return host
+
+    def _statuses(self) -> list[api.HostStatus]:
+        return [shard.ask(api.GetStatus(in_detail=True), api.HostStatus) for shard in self._shards]
 
     def _progress(self) -> list[api.AuditProgress]:
         return [shard.ask(api.GetProgress(), api.AuditProgress) for shard in self._shards]
