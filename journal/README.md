@@ -191,6 +191,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [checking-circuits](checking-circuits.md): The same Rules under any policy.
 - [exploring-faults](exploring-faults.md): Searching random faults for a broken promise.
 - [exploring-with-clients](exploring-with-clients.md): Adding outside clients to that search.
+- [room-in-the-tests](room-in-the-tests.md): How much room the tests leave.
 - [what-the-explorer-draws](what-the-explorer-draws.md): The explorer's cases, checks and excuses.
 - [independent-check](independent-check.md): The witness, which judges only what clients heard.
 - [machine-faults-from-outside](machine-faults-from-outside.md): The witness pauses, cuts off and restores whole machines.
@@ -205,6 +206,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 
 ## Speed and memory
 
+- [figures-of-0.6.0](figures-of-0.6.0.md): The figures of 0.6.0.
 - [where-the-time-goes](where-the-time-goes.md): Each phase of the main job beside its limit, and what the cores do.
 - [figures-of-0.4.0](figures-of-0.4.0.md): Timings that were not measured again for 0.5.0.
 - [baseline](baseline.md): The first commit that ran `continental`.
