@@ -25,6 +25,7 @@ Those of lost data or wrong answers come first.
 - A thousand tasks in `accept(key=...)` are all woken by every event. A site's mail never forgets an application. Tens of thousands of NetQASM `send`s in a row use up the budget.
 - `frames.plain_size` counts only a file's first frame, so the sizes of rounds may be off.
 - The appender can print a `BrokenPipeError` as its shard ends for a `restart`.
+- `test_so_do_those_of_the_busy_site` is expected to fail, but passed in one whole run of the tests. It runs in wall time, and we have not measured the share of lost requests again.
 
 ## Not yet tried from outside
 
